@@ -128,7 +128,7 @@ func awaitCurrent(ctx context.Context, c *call) (api.Status, error) {
 		switch {
 		case err == nil && h.done(status, asked):
 			return status, nil
-		case err == nil && h.seemsDone:
+		case err == nil && h.seemsDone && status.Unshared.Files == 0:
 			state = "asking whether another depot has everything"
 		case err == nil && status.State == api.StateCurrent && status.Compaction.Uncounted:
 			state = "waiting for its vote to count; restart no more voters"

@@ -38,7 +38,8 @@ func (r *Replica) openFiles(folder *blob.Folder) {
 	}
 	cfg := keep.Config{
 		Name: r.cfg.Store.Name, Folder: folder, Catalog: f.book.Catalog, CacheBytes: r.cfg.FileCacheBytes, Site: r.site, Uplink: r.transfer.Uplink, Log: r.log,
-		IsBusy: func() bool { return r.state == api.StateJoining || r.state == api.StateRejoining },
+		IsBusy:   func() bool { return r.state == api.StateJoining || r.state == api.StateRejoining },
+		CanStore: func() bool { return r.sync.storing.holds },
 		Ask: func(site string, request []byte, wait time.Duration, done func([]byte, error)) {
 			r.ask.Ask(site, append([]byte{askKeep}, request...), wait, done)
 		},

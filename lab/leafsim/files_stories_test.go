@@ -193,6 +193,13 @@ func TestAFullKeeperIsPassedOver(t *testing.T) {
 	}
 	full.write(api.Put, "order", `{}`)
 	s.converge()
+
+	full.disk.SetCapacity(full.disk.Used() + 100) // so that it does not even hear of them
+	s.Run(5 * time.Second)
+	for _, d := range []*depot{s.hubs[0], s.hubs[2]} {
+		d.upload("photo/"+d.Name, 5000)
+		d.awaitShared(20 * time.Second)
+	}
 }
 
 func TestACacheDropsWhatWasReadLongestAgo(t *testing.T) {

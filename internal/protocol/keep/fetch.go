@@ -25,6 +25,8 @@ const (
 	// Such a link's queue must also stay well under a second. Live changes pass that of any other, which may have what it takes to hide losses.
 	sharedExtra, ownExtra = 200 * time.Millisecond, 2 * time.Second
 	pieceWait             = 20 * time.Second
+	// A keeper whose disk has not answered for hungAfter says so, and is passed over.
+	hungAfter = 20 * time.Second
 	// syncEvery is how much of a slow fetch a power cut can undo.
 	syncEvery = 5 * time.Second
 )
@@ -44,10 +46,10 @@ type fetching struct {
 // fetch brings one blob from one source. Invariant: written <= asked, and pieces are between the two.
 type fetch struct {
 	*entry
-	from           *peer
-	asked, written int64
-	pieces         map[int64]string
-	syncedAt       time.Time
+	from               *peer
+	asked, written     int64
+	pieces             map[int64]string
+	syncedAt, workedAt time.Time
 	// isOpen says that written is known. While isWorking, a job has the writer.
 	isOpen, isWorking, isEnded bool
 	// outcome is set once a piece has failed. No more are asked for, and it ends when those before that have been written.
@@ -162,7 +164,7 @@ func (k *Keep) work(f *fetch) {
 	}
 	var err error
 	w, b, folder := f.writer, f.Blob, k.cfg.Folder
-	f.isWorking = true
+	f.isWorking, f.workedAt = true, now
 	k.host.GoUrgently(func(context.Context) {
 		if w == nil {
 			if err = folder.CheckRoom(b.Size); err == nil {

@@ -49,6 +49,8 @@ type Config struct {
 	Uplink *uplink.Uplink
 	// IsBusy reports that documents need the link and the disk. Only what a client waits for is then done.
 	IsBusy func() bool
+	// CanStore is false while the node takes no changes, and so no names.
+	CanStore func() bool
 	// Budget is nil, but at a leaf.
 	Budget *allowance.Allowance
 	// Damaged is told of each copy that fails a read.
@@ -68,6 +70,7 @@ type Keep struct {
 	entries map[blob.ID]*entry
 	inOrder []*entry // the same, and some that have gone
 	groups  []*group
+	groupOf map[groupKey]*group
 	peers   []*peer
 	// offers has the names of the blobs that this node has been asked to keep, and has yet to find in the catalog.
 	offers map[string]offer
@@ -77,6 +80,9 @@ type Keep struct {
 	// asking is the link of the frame that is being received, if that is one of Links.
 	asking host.Link
 	rounds int // under way
+	// audits counts those so far. isConfirming says that one which [Keep.Confirm] began has yet to end.
+	audits       int
+	isConfirming bool
 	// lead is how many more bytes a leaf has lately fetched than sent, within burstBytes either way.
 	lead int
 	// isSaving says that its budget has run out, and has yet to recover.
@@ -124,7 +130,7 @@ type entry struct {
 
 // New starts from what the folder holds.
 func New(h host.Host, cfg Config) *Keep {
-	k := &Keep{host: h, cfg: cfg, entries: map[blob.ID]*entry{}, offers: map[string]offer{}}
+	k := &Keep{host: h, cfg: cfg, entries: map[blob.ID]*entry{}, groupOf: map[groupKey]*group{}, offers: map[string]offer{}}
 	k.swarm.self, k.loose = cfg.Name, map[blob.ID]*entry{}
 	k.Links = direct.New(h, host.TopicKeep, cfg.Name, cfg.Uplink, k.serveDirectly)
 	k.Links.Class = uplink.Files

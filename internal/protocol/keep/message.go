@@ -29,7 +29,7 @@ const (
 	holds               // it is no keeper, and has it until those do
 	keeps
 	taking // it is a keeper, and is fetching it or about to
-	unsure // it has yet to read its catalog
+	unsure // it has yet to read its catalog, or its disk hangs
 )
 
 const (

@@ -30,8 +30,7 @@ const (
 
 // group is the entries that wait for a round, with one origin and so one order of keepers.
 type group struct {
-	origin  string
-	purpose purpose
+	groupKey
 	// fresh have had no round, and again have.
 	fresh, again []*entry
 	running      []*round
@@ -40,12 +39,18 @@ type group struct {
 	dueAt, restAt time.Time
 }
 
+type groupKey struct {
+	origin  string
+	purpose purpose
+}
+
 func (k *Keep) groupFor(origin string, why purpose) *group {
-	i := slices.IndexFunc(k.groups, func(g *group) bool { return g.origin == origin && g.purpose == why })
-	if i < 0 {
-		i, k.groups = len(k.groups), append(k.groups, &group{origin: origin, purpose: why})
+	key := groupKey{origin, why}
+	if k.groupOf[key] == nil {
+		k.groupOf[key] = &group{groupKey: key}
+		k.groups = append(k.groups, k.groupOf[key])
 	}
-	return k.groups[i]
+	return k.groupOf[key]
 }
 
 func (k *Keep) enqueue(e *entry, why purpose, atOnce bool) {
@@ -117,7 +122,12 @@ func (k *Keep) needs(e *entry, why purpose) bool {
 }
 
 func (k *Keep) startRounds() {
-	k.groups = slices.DeleteFunc(k.groups, func(g *group) bool { return len(g.fresh)+len(g.again)+len(g.running) == 0 })
+	k.groups = slices.DeleteFunc(k.groups, func(g *group) bool {
+		if len(g.fresh)+len(g.again)+len(g.running) == 0 {
+			delete(k.groupOf, g.groupKey)
+		}
+		return k.groupOf[g.groupKey] == nil
+	})
 	now := k.host.Now()
 	for _, g := range slices.Clone(k.groups) {
 		switch isRead := g.purpose == toRead; {

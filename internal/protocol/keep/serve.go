@@ -99,7 +99,7 @@ func (k *Keep) answerQuestion(q request) []byte {
 }
 
 func (k *Keep) takesOffers() bool {
-	return k.swarm.isKeeper && !k.cfg.IsBusy()
+	return k.swarm.isKeeper && !k.cfg.IsBusy() && k.cfg.CanStore()
 }
 
 func (k *Keep) stateOf(name string, isOffered bool, from string) state {
@@ -122,6 +122,8 @@ func (k *Keep) stateOf(name string, isOffered bool, from string) state {
 		return keeps
 	case k.holds(e):
 		return holds
+	case e.fetch != nil && e.fetch.isWorking && k.host.Now().Sub(e.fetch.workedAt) > hungAfter:
+		return unsure
 	case e.keeps && e.fetch != nil && k.swarm.isKeeper:
 		return taking
 	case c.Has(blob.Whole):

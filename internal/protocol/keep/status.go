@@ -157,15 +157,19 @@ func (k *Keep) IsCopied(name string) bool {
 	return !k.cfg.Folder.Get(id).Has(blob.Kept | blob.Mirror)
 }
 
-// Confirm starts an audit. Its result reports whether enough keepers have since had every blob that this node holds now.
+// Confirm starts an audit, unless its last is unfinished, since that may take longer than a caller waits.
+// Its result reports whether enough keepers have since had every blob that this node holds now.
 func (k *Keep) Confirm() (isDone func() bool) {
-	k.Audit()
-	audit, left := k.audits, slices.Clone(k.inOrder)
-	isKnown := k.hasEntriesForAll()
+	if !k.isConfirming {
+		k.Audit()
+	}
+	k.isConfirming = true
+	audit, left, isKnown := k.audits, slices.Clone(k.inOrder), k.hasEntriesForAll()
 	return func() bool {
 		for len(left) > 0 && (left[0].safeAt >= audit || !left[0].keeps || !k.copyOf(left[0]).Has(blob.Whole)) {
 			left = left[1:]
 		}
+		k.isConfirming = k.isConfirming && len(left) > 0
 		return isKnown && len(left) == 0
 	}
 }

@@ -27,14 +27,13 @@ type upkeep struct {
 	loose                  map[blob.ID]*entry
 	cacheGrew              bool
 	trimmedAt              time.Time
-	cacheBytes, cacheLimit int64
+	cacheBytes             int64
 	changes                []change
 	isChanging, isChecking bool
 	unchecked              []blob.ID
 	checkedBytes           int64 // of the first of those
 	checkAt, passBegan     time.Time
 	hasKept                bool
-	audits                 int
 }
 
 type change struct {
@@ -141,15 +140,15 @@ func (k *Keep) trim(room int64) {
 			}
 		}
 	}
-	k.cacheLimit = min(cmp.Or(k.cfg.CacheBytes, DefaultCacheBytes), (room+k.cacheBytes)/4)
-	if k.cacheBytes <= k.cacheLimit {
+	limit := min(cmp.Or(k.cfg.CacheBytes, DefaultCacheBytes), (room+k.cacheBytes)/4)
+	if k.cacheBytes <= limit {
 		idle = slices.DeleteFunc(idle, func(c candidate) bool { return !c.Damaged })
 	}
 	slices.SortFunc(idle, func(a, b candidate) int {
 		return cmp.Or(count(b.Damaged)-count(a.Damaged), cmp.Compare(a.Used, b.Used), a.id.Compare(b.id))
 	})
 	for _, c := range idle {
-		if c.Damaged || k.cacheBytes > k.cacheLimit {
+		if c.Damaged || k.cacheBytes > limit {
 			k.cacheBytes -= max(c.Size, leastBytes)
 			k.change(c.entry, func() error { return k.cfg.Folder.Remove(c.id, blob.All) })
 		}
