@@ -24,8 +24,8 @@ func backupCommand() *cobra.Command {
 		Short: "Copy a running node to a file",
 		Long: `Copy a running node, as it is at one moment, to a file; - is standard output.
 The copy has conflicts, the quarantine, and writes that have reached no other depot.
-The node also fetches every other depot's superseded values for it. A keeper
-fetches every file too, and any other node adds only the files that it has.
+The node also fetches every other depot's superseded values for it. A depot
+fetches every file too, so a keeper is the quickest. A leaf adds only those that it has.
 FILE is replaced only once the new copy is checked and durable.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *call) error {
@@ -140,7 +140,7 @@ func (c *call) summarise(done string, s backup.Summary) error {
 
 func (c *call) warnOfLacks(s backup.Summary) {
 	if s.FilesLacking > 0 {
-		c.notef("warning: the backup lacks the bytes of %d files. Only a keeper's has all that are within reach: `tideline status` names the keepers", s.FilesLacking)
+		c.notef("warning: the backup lacks the bytes of %d files. No site in touch had them, or they were still on their way, or this is a leaf, which fetches none", s.FilesLacking)
 	}
 	if len(s.Lacks) > 0 {
 		c.notef("warning: the backup lacks superseded values of %s, or lapsed ones: no depot that has them was in touch, or they had yet to be listed", someNames(s.Lacks))

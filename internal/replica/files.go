@@ -26,6 +26,9 @@ type filing struct {
 // Files is the node's access to their descriptions. Any goroutine may call it.
 func (r *Replica) Files() *files.Book { return r.files.book }
 
+// IsLeaf may be called on any goroutine.
+func (r *Replica) IsLeaf() bool { return r.cfg.isLeaf() }
+
 // Keep has their bytes.
 func (r *Replica) Keep() *keep.Keep { return r.files.keep }
 

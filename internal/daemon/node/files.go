@@ -125,7 +125,7 @@ const mendWait = 20 * time.Second
 // A backup gives up on a file when nothing of it comes for backupPatience. It has less for later ones from the same site.
 const backupPatience, laterPatience = 10 * time.Second, time.Second
 
-// filesFor is [lists.Lists.Files]. A keeper fetches the files that it lacks. Any other node may be on a thin link, and does not.
+// filesFor is [lists.Lists.Files]. A depot fetches the files that it lacks. A leaf is on a thin link, and does not.
 func (n *Node) filesFor(ctx context.Context, v *view.View) (add func(backup.Writer) error, err error) {
 	var uploads []files.Upload
 	err = files.Each(ctx, v, func(u files.Upload) error {
@@ -133,10 +133,12 @@ func (n *Node) filesFor(ctx context.Context, v *view.View) (add func(backup.Writ
 		return nil
 	})
 	return func(b backup.Writer) error {
-		lacking, patience := 0, map[string]time.Duration{}
-		fetches := len(uploads) > 0 && n.awaitKeep(ctx, time.Time{}, (*keep.Keep).IsKeeper)
-		for _, u := range uploads {
+		lacking, patience, fetches := 0, map[string]time.Duration{}, !n.replica.IsLeaf()
+		for i, u := range uploads {
 			var c files.Content
+			if fetches && i%fetchAhead == 0 {
+				n.prefetch(ctx, uploads[i:min(i+fetchAhead, len(uploads))])
+			}
 			if fetches || n.Files().Folder.Get(blob.IDOf(u.Name)).Has(blob.Whole) {
 				c = n.openPatiently(ctx, u, patience)
 			}
@@ -154,6 +156,19 @@ func (n *Node) filesFor(ctx context.Context, v *view.View) (add func(backup.Writ
 		}
 		return b.LackFiles(lacking)
 	}, err
+}
+
+// A backup asks for fetchAhead files at once, if they have under aheadBytes each. Round trips would take most of their time.
+const fetchAhead, aheadBytes = 32, 1 << 20
+
+func (n *Node) prefetch(ctx context.Context, uploads []files.Upload) {
+	_ = n.onLoop(ctx, func() { // any failure comes again at a file's own turn
+		for _, u := range uploads {
+			if u.Size < aheadBytes {
+				n.replica.Keep().Want(u.Blob, 0, func(error) {})
+			}
+		}
+	})
 }
 
 func (n *Node) openPatiently(ctx context.Context, u files.Upload, lessPatience map[string]time.Duration) files.Content {

@@ -5,16 +5,23 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io"
+	"log"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/internal/daemon/node"
 	"github.com/tidewater-freight/tideline/internal/server/httpapi"
 	"github.com/tidewater-freight/tideline/internal/server/token"
@@ -210,5 +217,33 @@ func TestATokensPrefixesBindFiles(t *testing.T) {
 	c.do("GET /v1/files?prefix=ada/", "", ada).is(200, "ada/1")
 	for _, line := range []string{"GET /v1/files/pay/1", "POST /v1/files/pay/1", "DELETE /v1/files/pay/1", "GET /v1/files", "GET /v1/files?prefix=a"} {
 		c.do(line, "", ada).refused(403, "forbidden")
+	}
+}
+
+func TestTheClientGoesOnFromWhereADownloadBroke(t *testing.T) {
+	t.Parallel()
+	depot := nodetest.Found(t)
+	target, _ := url.Parse(depot.URL)
+	var ranges []string
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorLog, proxy.FlushInterval = log.New(io.Discard, "", 0), -1
+	proxy.ModifyResponse = func(resp *http.Response) error {
+		if ranges = append(ranges, resp.Request.Header.Get("Range")); resp.Request.Method == http.MethodGet {
+			resp.Body = struct {
+				io.Reader
+				io.Closer
+			}{io.LimitReader(resp.Body, 40_000), resp.Body}
+		}
+		return nil
+	}
+	flaky := httptest.NewServer(proxy)
+	c := client.New(flaky.URL)
+	var got strings.Builder
+	_, err := c.PutFile(t.Context(), "f", iotest.HalfReader(strings.NewReader(photo))) // of a length that is not known
+	if err == nil {
+		_, err = c.GetFile(t.Context(), "f", &got)
+	}
+	if flaky.Close(); err != nil || got.String() != photo || strings.Join(ranges, ",") != ",,bytes=40000-,bytes=80000-" {
+		t.Errorf("%d bytes came by the ranges %q: %v", got.Len(), ranges, err)
 	}
 }
