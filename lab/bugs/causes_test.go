@@ -105,6 +105,8 @@ var causes = []cause{
 			"epoch-brings-back-an-increment-that-a-retried-set-had-taken",
 			"withdrawal-takes-a-final-entry-off-the-list",
 			"epoch-overrules-the-discard-of-a-lost-claim",
+			"expired-hold-ousts-an-edit-after-a-lost-batch",
+			"write-to-an-expired-key-revives-a-lost-batch",
 		},
 	},
 	{
