@@ -366,6 +366,10 @@ Some numbers were never used.
 | 830 | [Why the parent's difference doubled](830-why-the-parents-difference-doubled.md) |
 | 831 | [Differences that use the tail](831-differences-that-use-the-tail.md) |
 | 832 | [What a fetch costs a core, and what is left in the coder](832-what-a-fetch-costs-a-core.md) |
+| 840 | [A candidate that spreads while it is confirmed](840-a-candidate-that-spreads-early.md) |
+| 841 | [Absentees, announced hashes and the last tenth](841-absentees-and-announced-hashes.md) |
+| 842 | [Fifty megabytes of lists](842-fifty-megabytes-of-lists.md) |
+| 843 | [Sharing out a slow fold](843-sharing-out-a-slow-fold.md) |
 | 880 | [Sealing old cuts, and holding the index once](880-sealing-old-cuts.md) |
 | 881 | [A partial leaf knows few writers](881-a-leaf-knows-few-writers.md) |
 | 882 | [What an absent site may need](882-what-an-absent-site-may-need.md) |
