@@ -50,3 +50,4 @@ With three lagging nodes among thirty, which did not write, no other node took a
 
 A redrawn history in a star, on `geo`, did not converge in a minute. The simulator's runs have two or three changes each. A straggler is streamed no gap of over 32 KiB, but both ends counted on the tail to take over after each run.
 So each cost two round trips. They are now packed ahead and fetched one behind the other, as a long backlog's are. Real runs have up to 32 MB, so a depot would seldom have met this.
+Replayed with that change from its heal on, the history had six of its seven depots level within the minute, where no two had been. The seventh had an empty disk, and took 380 kB in blocks of 100 bytes. **So that history still failed.**

@@ -34,6 +34,8 @@ These are 51 whole replicas of the real size on a tenth of the links, with 7 s c
 
 The last row also has the carrying of a depot's own backlog, which we did not time by itself, and other work of the same day. We found the rivals by listing the last runs to arrive: some had been begun at 11 s, from one source, and ended at 19.
 
+On 18 real nodes, returners carried 130 to 430 kB each, and the audits were clean with and without kills. That machine was saturated, so its times say nothing.
+
 ## What stands in the way
 
 The uplinks are now full from the third second to the last, so only fewer bytes will help. This is one backlog of three hours in that swarm, of 13,200 rows and 61.5 kB. Its snapshot has no phrases.

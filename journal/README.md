@@ -370,6 +370,9 @@ Some numbers were never used.
 | 841 | [Absentees, announced hashes and the last tenth](841-absentees-and-announced-hashes.md) |
 | 842 | [Fifty megabytes of lists](842-fifty-megabytes-of-lists.md) |
 | 843 | [Sharing out a slow fold](843-sharing-out-a-slow-fold.md) |
+| 850 | [Pins that emptied the tail](850-pins-that-emptied-the-tail.md) |
+| 851 | [Catching up comes first](851-catching-up-comes-first.md) |
+| 852 | [Carrying runs before the swap](852-carrying-runs.md) |
 | 880 | [Sealing old cuts, and holding the index once](880-sealing-old-cuts.md) |
 | 881 | [A partial leaf knows few writers](881-a-leaf-knows-few-writers.md) |
 | 882 | [What an absent site may need](882-what-an-absent-site-may-need.md) |
