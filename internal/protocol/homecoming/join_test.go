@@ -125,7 +125,7 @@ func TestTheLeaderTakesOnlyWhatTwoFoldersSay(t *testing.T) {
 				if proposed != c.want || h.stats.Disagreements != c.disagreements || (h.Alarm().Text != "") != (c.disagreements > 0) {
 					t.Errorf("it proposed %q, and counts %+v", proposed, h.stats)
 				}
-				if _, working := h.Joined(paxos.ValueID{1}); working && !early {
+				if _, working := h.Joined(paxos.ValueID{1}); working {
 					t.Error("it has not given up")
 				}
 			})
