@@ -5,7 +5,7 @@
 **Status:** in use once a swarm is in format 11. It has not been run on 600 nodes. The final design has been timed only on a loaded machine.
 
 **Summary:** the join now goes by each shard's first answer, and the hash is proposed once a second folder agrees and four disks have what was dropped. Three depots fold a shard at first, so shards are smaller, and a fourth follows.
-Among 36 depots the join came 6.5 s after the call, where it had come after 9.1. **Our first design made the whole return slower,** since it sent the fourth disk the dropped values.
+Among 36 depots the join came 6.3 s after the call, where it had come after 9.1. **Our first design made the whole return slower,** since it sent the fourth disk the dropped values.
 
 ## The problem
 
@@ -33,7 +33,7 @@ A hash needs two folds that agree, and four disks. But the candidate takes 25 s 
 | A shard that takes three times as long as half of them did gets another folder | the same |
 | A hub folds first the shards in whose teams it comes first, so each has one answer after a quarter of the work | none there |
 
-That puts the join at about 32 s, **which misses our aim of 25.** None of these was timed by itself, but the steps below show the first three apart.
+That puts the join at about 32 s, **which misses our aim of 25.** None was timed by itself. The steps below show a gain in the hand-in and in the join, and **none in the seal,** whose rows were few.
 
 A survey is never taken on one folder's word, since other shards are folded by it, and would then agree on a wrong answer.
 
@@ -55,7 +55,7 @@ The simulator could not show that, since its spools fit in one chunk. So the fou
 
 ## The final design
 
-Fifteen depots shared four cores of a machine whose load was between 60 and 200, with `--scale 0.01 --link-scale 0.1 --age 0`. So these show the order of the steps, and little else. `52fcaa9d` also has [cheaper differences](830-why-the-parents-difference-doubled.md) than `f0d669fe`.
+Fifteen depots shared four cores of a machine whose load was between 60 and 200, with `--scale 0.01 --link-scale 0.1 --age 0`. So these show the order of the steps, and little else. `52fcaa9d` also has [cheaper differences](831-differences-that-use-the-tail.md) than `f0d669fe`.
 
 | Seconds, with `--hubs 5` | `f0d669fe` | `52fcaa9d` |
 |---|---|---|

@@ -30,7 +30,7 @@ The price is that more nodes are stale, and out of live sync, between the commit
 
 ## A compaction at the heal
 
-Two quick folds named a hash, and the return then waited for all the rest: 50 s in that run's last compaction. Now the owner only announces it. Nodes fetch as before, voters say when they hold it, and the owner proposes it once a quorum does.
+Two quick folds named a hash, and the return then waited for all the rest, which can be most of a minute. Now the owner only announces it. Nodes fetch as before, voters say when they hold it, and the owner proposes it once a quorum does.
 That costs one more trip across the swarm, so it is done only while 16 voters are away, and if the first folds took over a second. If the owner dies in between, a rescuer that has folded announces it again. One that has only fetched drafts afresh.
 
 In `TestAHomecomingTakesThePlaceOfAnEpochThatTooFewHold` the returners get one epoch where they got two, and the fetches of the outbid one stop.
