@@ -360,6 +360,7 @@ Some numbers were never used.
 | 870 | [Nothing begins again](870-nothing-begins-again.md) |
 | 871 | [An opening](871-an-opening.md) |
 | 872 | [Finding the rate, and sounding a path](872-finding-the-rate.md) |
+| 873 | [The comparison again, and what round trips rule out](873-the-comparison-again.md) |
 | 800 | [Playing locks, leases, queues and bookings against real nodes](800-playing-locks.md) |
 | 810 | [Testing slow folds, the new coder and the log's end from outside](810-testing-folds-and-the-coder-from-outside.md) |
 | 820 | [What a redraw of 9,600 histories showed](820-what-a-redraw-showed.md) |
