@@ -8,7 +8,7 @@
 
 ## The problem
 
-[On 600 nodes](790-shared-keys-and-claims-on-600-nodes.md) the last two of `freight` had their epoch at 17 s, and then computed for 50 s with idle links. Their runs needed about 3 s of such a machine.
+[On 600 nodes](790-shared-keys-and-claims-on-600-nodes.md) the last two of `freight` had their epoch at 17 s, and then computed for 50 s with idle links. We reckon that their runs needed 3 s of such a machine.
 A job has a third of a thread's weight, and shares the core with the loop, the flush and the clients. Each run that it applies also starts a stream of all that has been written since. So the more it has done, the less of the core it gets.
 
 One node with 37% of a core showed the shares. In 24 s its loop had 4.3 s, its clients 1.7, the flush 0.5, and the intake of runs 1.0, of the 1.5 that it needed.
@@ -46,7 +46,7 @@ The command above ran on a machine that was shared, with two to seven times as m
 | With only the bound of 0.6, and one core for the neighbours | not in 25; not in 25; 23.8 | 29; 35; 39 | **not in 25; not in 25;** 21.4 | 40; 38; 41 |
 | With both bounds, on the fullest machine | not in 25, twice | 30; 26 | **not in 25, twice** | 28; 23 |
 
-The second row ended level with the live changes, so it had put off few. That is why the lower bound was added. In the third, both nodes did put them off. **None of these shows the gain,** and the command should be run on a quiet machine.
+The second row ended level with the live changes, so it had put off few. That is why the lower bound was added. In the third, the new build did put them off in both runs. **None of these shows the gain,** and the command should be run on a quiet machine.
 The simulator's tests show only that the right nodes put changes off, that nobody waits for them, and that no source is left.
 
 ## The options that lost
