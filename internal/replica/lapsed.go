@@ -122,6 +122,7 @@ func (r lapsing) Ask(depot string, request []byte, wait time.Duration, done func
 
 func (r lapsing) Epoch() (epoch.ID, *snapshot.Manifest) { return r.epoch, r.manifest }
 func (r lapsing) Proposed(id epoch.ID) bool             { return r.compact.Needs(id) || r.newest() == id }
+func (r lapsing) OthersFold() bool                      { return r.compact.OthersAtWork() }
 func (r lapsing) InMajority() bool                      { return r.inMajority() }
 func (r lapsing) Kept(owner string) bool                { return r.aside.Kept(listOf(owner)) }
 

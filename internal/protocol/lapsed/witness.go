@@ -22,6 +22,8 @@ const (
 	leastPatience = time.Second
 	// refoldPatience is added to four times that, for each group that comes before this node's. A custodian's fold may take over three times as long.
 	refoldPatience = 5 * time.Second
+	// lonePatience ends that wait if no other fold is at work, since its turn may be minutes away.
+	lonePatience = 25 * time.Second
 	// askWitnessEvery is the pause between two questions to a custodian that is still folding.
 	askWitnessEvery = 250 * time.Millisecond
 )
@@ -83,7 +85,7 @@ func (k *Keeper) tendWitness() {
 		w.done(false)
 	case isCustodian && k.folder.of(w.id)&hasWhole == 0: // it has proved to be damaged
 		fallthrough
-	case !isCustodian && !k.host.Now().Before(w.refoldAt):
+	case !isCustodian && (!k.host.Now().Before(w.refoldAt) || k.host.Now().Sub(w.ended) >= lonePatience && !k.node.OthersFold()):
 		k.witness = nil
 		k.stats.Refolds++
 		k.log.Info("folding again, since no depot has kept all that lapses", "epoch", w.id)
