@@ -27,7 +27,7 @@ const (
 const askKeep = 16 // see files.go
 
 func (r *Replica) newAsk() *ask.Ask {
-	cfg := ask.Config{Name: r.cfg.Store.Name, Pressing: askHome, AnswerAtOnce: func(request []byte) ([]byte, bool) {
+	cfg := ask.Config{Name: r.cfg.Store.Name, Pressing: askHome, Apart: askKeep, AnswerAtOnce: func(request []byte) ([]byte, bool) {
 		switch request[0] {
 		case askEpoch:
 			r.Compact(func(epoch.ID, error) {}) // if it fails, the leaf asks again

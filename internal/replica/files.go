@@ -51,7 +51,10 @@ func (r *Replica) openFiles(folder *blob.Folder) {
 		},
 	}
 	if r.leaf != nil {
-		cfg.Budget = r.leaf.Allowance()
+		cfg.Budget, cfg.KeepApart = r.leaf.Allowance(), func() bool {
+			up := r.leaf.Upstream()
+			return up != nil && r.links[up.Link].Version >= host.Version12 && r.ask.KeepApart(up.Name, up.Addr)
+		}
 	}
 	f.keep = keep.New(r.host, cfg)
 	f.book.Added = f.keep.Added
@@ -99,6 +102,21 @@ func (r *Replica) isForKeep(link host.Link, frame host.Frame) bool {
 		r.homecoming.Links.Release(link)
 	}
 	return links.Owns(link)
+}
+
+// receiveApart takes a frame from a leaf's second connection. That has the rights of its first, so it must have the same certificate.
+func (r *Replica) receiveApart(link host.Link, frame host.Frame) error {
+	peer := r.links[link]
+	if first := r.links[r.ask.NeighbourNamed(peer.Name)]; first.Class != host.Leaf || first.Serial != peer.Serial {
+		r.host.Close(link)
+		return nil
+	} else if !r.ask.IsBypass(link, host.Frame{}) { // until now it was taken for a new first
+		if r.ask.NeighbourNamed(peer.Name) == link || r.leaf != nil {
+			return errMisplaced(frame)
+		}
+		r.leafEnd.LinkDown(link)
+	}
+	return r.ask.ReceiveByBypass(link, peer, frame)
 }
 
 // FileStatus is nil while the swarm has none. Unshared counts those of which this node may have the only copy.

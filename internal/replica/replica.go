@@ -427,6 +427,7 @@ func (r *Replica) Tick() {
 func (r *Replica) LinkUp(link host.Link, peer host.Peer) {
 	r.links[link] = peer
 	switch {
+	case r.leaf != nil && r.ask.LinkUp(link):
 	case peer.Class == host.Leaf || r.leaf != nil:
 		r.leafEnd.LinkUp(link, peer)
 	case peer.Class == host.Live:
@@ -464,7 +465,9 @@ func (r *Replica) Receive(link host.Link, frame host.Frame) {
 
 func (r *Replica) route(link host.Link, frame host.Frame) error {
 	peer := r.links[link]
-	if peer.Class == host.Leaf {
+	if peer.Class == host.Leaf && r.ask.IsBypass(link, frame) {
+		return r.receiveApart(link, frame)
+	} else if peer.Class == host.Leaf {
 		return r.leafEnd.route(link, frame)
 	}
 	if peer.Class == host.Bulk && r.mesh.Admits(peer) && r.isForKeep(link, frame) {
@@ -473,7 +476,7 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 	if peer.Class == host.Bulk && r.ask.IsBypass(link, frame) {
 		r.rejoin.LinkDown(link) // which may have taken it for a fetcher's
 		r.homecoming.Links.Release(link)
-		return r.ask.ReceiveByBypass(link, peer.Name, frame)
+		return r.ask.ReceiveByBypass(link, peer, frame)
 	}
 	if peer.Class == host.Bulk && frame.Topic != host.TopicRejoin && frame.Topic != host.TopicHomecoming {
 		return errMisplaced(frame)

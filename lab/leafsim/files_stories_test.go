@@ -79,12 +79,16 @@ func TestAFileCrossesAThinLinkOnceAndCostsOthersItsDescription(t *testing.T) {
 		s.await("a small write passes the file", vsat.Delay+time.Second, func() bool { return s.hubs[2].has(key) })
 		s.Run(3 * time.Second)
 	}
+	if ship.Links() != 2 {
+		t.Errorf("the file has no connection of its own, among %d", ship.Links())
+	}
 	ship.awaitShared(2 * time.Minute)
 	t.Logf("it took %v, and %d bytes; another leaf got %d", s.Elapsed()-began, ship.Sent.Total(), bystander.Received.Total())
 	if took := s.Elapsed() - began; ship.Sent.Total() > size*102/100 || took > 100*time.Second || bystander.Received.Total() > 3000 || s.hubs[2].blobBytes() > 0 {
 		t.Error("that is too much")
 	}
 	s.must(bystander.download("photo"))
+	s.await("those connections end", 30*time.Second, func() bool { return ship.Links()+bystander.Links() == 2 })
 }
 
 func TestAnOutageOrARestartRepeatsLittleOfAFile(t *testing.T) {
@@ -226,7 +230,7 @@ func TestAPartialLeafHasOnlyItsOwnKeysFiles(t *testing.T) {
 	ship.enroll([]string{"ship/", "port/"}, []string{"ship/"})
 	old.enroll([]string{"port/"}, nil)
 	old.NewestVersion = host.Version11
-	s.hubs[0].upload("port/chart", 1000)
+	s.hubs[0].upload("port/chart", 100_000) // so that it dials a second connection, which must be screened too
 	s.hubs[0].upload("pay/slip", 1000)
 	s.converge()
 	s.compact()

@@ -1,12 +1,17 @@
 package keep
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A piece costs a budget about overheadBytes beside its own, for its request, and one byte in overheadOneIn for headers.
 	overheadBytes, overheadOneIn = 400, 12
 	// A leaf saves up burstBytes before it goes on with a blob, since each start costs some, and so do small pieces.
 	burstBytes = 128 << 10
+	// Blobs of apartBytes are worth a connection of their own, which is kept for apartFor after their last piece.
+	apartBytes, apartFor = 32 << 10, 10 * time.Second
 )
 
 func costOf(bytes int) int { return bytes + bytes/overheadOneIn + overheadBytes }
@@ -40,6 +45,9 @@ func (k *Keep) spend(e *entry, bytes, lead int) bool {
 		if k.isSaving = k.isSaving && b.SpareBytes() < float64(min(burstBytes/2, e.Size)) || !b.Take(costOf(bytes)); k.isSaving {
 			return false
 		}
+	}
+	if e.Size >= apartBytes {
+		k.movedAt = k.host.Now()
 	}
 	k.lead = min(max(k.lead+lead, -burstBytes), burstBytes)
 	return true

@@ -87,7 +87,9 @@ func (k *Keep) pump(p *peer) {
 	}
 	most := maxPieceBytes
 	if p.window.MostExtra = ownExtra; !k.hasOwnLink(p) {
-		most, p.window.MostExtra = sharedPieceBytes, sharedExtra
+		if most = sharedPieceBytes; !k.isApart {
+			p.window.MostExtra = sharedExtra
+		}
 	}
 	for _, f := range slices.Clone(p.fetches[:min(len(p.fetches), maxActive)]) {
 		if !f.isOpen || f.written == f.Size {

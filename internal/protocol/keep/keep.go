@@ -51,8 +51,9 @@ type Config struct {
 	IsBusy func() bool
 	// CanStore is false while the node takes no changes, and so no names.
 	CanStore func() bool
-	// Budget is nil, but at a leaf.
-	Budget *allowance.Allowance
+	// These two are nil, but at a leaf. KeepApart is called while Ask should have a connection of its own, and reports whether it has.
+	Budget    *allowance.Allowance
+	KeepApart func() bool
 	// Damaged is told of each copy that fails a read.
 	Damaged func(error)
 	Log     *slog.Logger
@@ -87,6 +88,9 @@ type Keep struct {
 	lead int
 	// isSaving says that its budget has run out, and has yet to recover.
 	isSaving bool
+	// movedAt is when a piece of a long blob last crossed its link, and isApart what [Config.KeepApart] last said.
+	movedAt time.Time
+	isApart bool
 
 	catalog
 	upkeep
@@ -156,6 +160,7 @@ func (k *Keep) Tick() {
 	k.look()
 	k.watchKeepers()
 	k.startRounds()
+	k.isApart = k.cfg.KeepApart != nil && k.host.Now().Sub(k.movedAt) < apartFor && k.cfg.KeepApart()
 	k.tendPeers()
 	k.tendWants()
 	k.tendDisk()
