@@ -379,6 +379,7 @@ Some numbers were never used.
 | 882 | [What an absent site may need](882-what-an-absent-site-may-need.md) |
 | 883 | [Bulk loads, and bytes that a leaf has already](883-bulk-loads-and-leaves.md) |
 | 890 | [The fleet, from the shore](890-the-fleet-from-the-shore.md) |
+| 900 | [Files](900-files.md) |
 
 ## Bugs that are fixed
 
