@@ -23,6 +23,19 @@ A leaf was sent every writer's place, past cuts and introduction, and named ever
 
 A position of over 4 kB also waits, for up to 10 s of a new link, until the upstream has spoken and has the leaf's writes. That serves leaves with every key too.
 
+## Figures
+
+These are single runs among 10,000 writers, for a leaf whose own keys had not changed.
+
+| | Before | After |
+|---|--:|--:|
+| The first fetch, from a swarm a year old | 182 MB | 107 kB |
+| A return on 150 kbit/s | 564 s, after 14 days | 5.9 s and 5 kB, after 40 |
+| The leaf's peak memory | 1,111 MiB | 40 MiB |
+| A write ashore after a relink on 64 kbit/s | never | 7.2 s |
+
+An idle month costs 175 MB, by multiplying up a simulated hour. The aim was 100: each empty update still costs an end and a want.
+
 ## How it was checked
 
 `TestALeafThatKnowsFewWritersAnswersAndWritesAsItsUpstreamDoes` restarts depots all the time, and races increments, sets, deletes, deadlines and retries. After each update it compares every answer with the upstream's, and also what a set or a delete would write.
