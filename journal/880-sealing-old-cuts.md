@@ -32,6 +32,18 @@ A start read both copies of the index whole, and then made three copies of its b
 
 To read the index on demand was not built. About 40 places take the blocks as one slice, and emptying old packs needs a second pass over all of them. To map the one allocation from a file would page it for free, but a full disk would then be a crash.
 
+## Figures
+
+These are single runs on a busy machine.
+
+| A hub among 10,000 writers, a year old | Before | After | When new |
+|---|--:|--:|--:|
+| Processor for an epoch | 5.7 s | 1.85 s | 0.25 s |
+| Peak memory | 1,302 MiB | 324 MiB | 52 MiB |
+
+We did not run 30 million documents, but a snapshot alone with as many blocks, a million, and a soft limit of 640 MiB. It holds 277 MiB once open, and 607 during an empty fold.
+The process peaked at 636 MiB, and at 896 when a fold began before the last parent had been collected. **So a whole node of that size is not shown to fit in 768 MiB, and probably does not.**
+
 ## What stands in the way
 
 - **A cut still names every writer there has been,** as do the eras and the list of writers: about 40 bytes for each start of a node, in each manifest. A clock is one map everywhere, so that is a larger change.

@@ -21,7 +21,7 @@ func (u Usage) since(before Usage) Usage {
 // Record is one site's figures.
 type Record struct {
 	Site int
-	// Converged is how long after the heal it was current, with the newest epoch and every backlog of its keys. Return is what it spent until then.
+	// Converged is how long after the heal it was current, with the newest epoch and every backlog of its keys. Return is what it spent until the last site was done.
 	Converged time.Duration
 	Return    Usage
 	// Moved is how long after the heal it showed the marks that its ships and their offices wrote a second after the heal.

@@ -220,9 +220,17 @@ func (r *run) prepare() {
 	r.compact("seat the voters", everyone)
 }
 
+func (r *run) usages() map[int]Usage {
+	all := map[int]Usage{}
+	for _, s := range r.here {
+		all[s.index] = s.usage()
+	}
+	return all
+}
+
 // compact makes an epoch, waits until some sites have it, and returns its number. Each notes what that cost it.
 func (r *run) compact(why string, chosen func(int) bool) uint64 {
-	before := bySite(r, "note the usage", func(s *site) (Usage, error) { return s.usage(), nil })
+	before := r.usages()
 	number := share(r, "compact, to "+why, func() (number uint64, _ error) {
 		if r.Self != 0 {
 			return 0, nil
@@ -302,8 +310,9 @@ func (r *run) heal(epoch uint64) {
 		time.Sleep(r.Margin)
 		return s.mark(r.ctx, "backlog", 1, r.isAway)
 	})
+	before := r.usages()
 	r.step("heal, and wait until all have converged", everyone, func(s *site) error {
-		before, began := s.usage(), time.Now()
+		began := time.Now()
 		if s.port.Change(func(c *link.Conditions) { c.Down = s.index == victim }); s.index == victim {
 			s.process.Stop(false)
 			return nil
@@ -320,9 +329,12 @@ func (r *run) heal(epoch uint64) {
 			return err
 		})
 		err := s.until(r.ctx, "it has converged", func() bool { return s.isCurrent(r.ctx, epoch) && s.hasMarks(r.ctx, "backlog", 1, r.isAway) })
-		s.record.Converged, s.record.Return = time.Since(began), s.usage().since(before)
+		s.record.Converged = time.Since(began)
 		return errors.Join(err, moving.Wait())
 	})
+	for _, s := range r.here {
+		s.record.Return = s.usage().since(before[s.index])
+	}
 	close(stop)
 	share(r, "stop the load", func() (none struct{}, _ error) { return none, loads.Wait() })
 	for _, s := range r.here {
