@@ -378,6 +378,7 @@ Some numbers were never used.
 | 881 | [A partial leaf knows few writers](881-a-leaf-knows-few-writers.md) |
 | 882 | [What an absent site may need](882-what-an-absent-site-may-need.md) |
 | 883 | [Bulk loads, and bytes that a leaf has already](883-bulk-loads-and-leaves.md) |
+| 884 | [A benchmark of a fleet](884-a-benchmark-of-a-fleet.md) |
 | 890 | [The fleet, from the shore](890-the-fleet-from-the-shore.md) |
 | 900 | [Files](900-files.md) |
 
@@ -1247,6 +1248,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [While a hub waited for one depot's backlog, all its depots were stale and the timer made no epoch](bugs/one-backlog-at-a-hub-stops-compaction.md) |
 | 3 | crash or hang | [Several `status --wait` at one depot can keep each other from returning](bugs/overlapping-status-waits-starve-each-other.md) |
 | 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bugs/oversized-document-stops-every-join.md) |
+| 3 | crash or hang | [Partial leaves that return to a bulk load exhaust their hub's memory](bugs/partial-leaves-that-return-to-a-bulk-load-exhaust-their-hubs-memory.md) |
 | 3 | crash or hang | [One passing error kept the change feeds out of use until the disk took writes again](bugs/passing-error-stops-feeds-until-the-disk-takes-writes.md) |
 | 3 | crash or hang | [A long Redis command was parsed again from its start after every read](bugs/redis-command-is-parsed-again-at-each-read.md) |
 | 3 | crash or hang | [A Redis client could have a length that never ends searched again after every byte](bugs/redis-length-is-searched-again-at-each-read.md) |
