@@ -23,6 +23,8 @@ A leaf was sent every writer's place, past cuts and introduction, and named ever
 
 A position of over 4 kB also waits, for up to 10 s of a new link, until the upstream has spoken and has the leaf's writes. That serves leaves with every key too.
 
+An update with nothing in it no longer ends, since each end cost the leaf a want. The pulse that was due comes a little early, and says that the leaf is level.
+
 ## Figures
 
 These are single runs among 10,000 writers, for a leaf whose own keys had not changed.
@@ -34,7 +36,7 @@ These are single runs among 10,000 writers, for a leaf whose own keys had not ch
 | The leaf's peak memory | 1,111 MiB | 40 MiB |
 | A write ashore after a relink on 64 kbit/s | never | 7.2 s |
 
-An idle month costs 175 MB, by multiplying up a simulated hour. The aim was 100: each empty update still costs an end and a want.
+`TestOtherKeysCostAPartialLeafNothing` holds an idle month to 100 MB, by multiplying up a simulated hour. It was 175 MB with the empty ends.
 
 ## How it was checked
 

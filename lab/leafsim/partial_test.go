@@ -292,7 +292,7 @@ func TestOtherKeysCostAPartialLeafNothing(t *testing.T) {
 			s.fatalf("the leaf is stale")
 		}
 	}
-	if month := ship.leaf.UsedBytes(s.Now()) * 24 * 30; month > 200e6 {
+	if month := ship.leaf.UsedBytes(s.Now()) * 24 * 30; month > 100e6 {
 		s.fatalf("a month would cost %d bytes", month)
 	}
 	changes, _ := front.ParseChange(last.Change)

@@ -17,6 +17,8 @@ const (
 const (
 	// pulseEvery leaves a geostationary link time to lose a pulse, and still deliver it within FreshFor.
 	pulseEvery = 8 * time.Second
+	// confirmSlack keeps a beat from just missing the pulse that it would replace.
+	confirmSlack = 500 * time.Millisecond
 	// A leaf repeats its want every keepAliveEvery. Each end gives the other up after a silence.
 	keepAliveEvery, upstreamSilence, leafSilence = 45 * time.Second, 14 * time.Second, 2 * time.Minute
 
