@@ -38,7 +38,7 @@ func TestAnEpochDoesNotSendALeafItsLongValuesAgain(t *testing.T) {
 	s.compact()
 	isBusy = false
 	s.converge()
-	if all := int64(docs * docBytes); whole.Received.Total() > all/4 || int64(partial.Received.Total()) > all/100 {
+	if all := int64(docs * docBytes); whole.Received.Total() > all/4 || partial.Received.Total() > all/100 {
 		s.fatalf("of %d bytes, the leaves were sent %d and %d again", all, whole.Received.Total(), partial.Received.Total())
 	}
 }
