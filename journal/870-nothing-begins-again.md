@@ -34,6 +34,7 @@ In the simulator, 1.9 MB cross 256 kbit/s in spells of 20 s. `repeat_test.go` al
 
 - **A restart and an epoch together** still never ended: no source had the old manifest. So that is saved too, and the fetch goes back to it. Its epoch is never adopted, since it may have been a candidate that lost.
 - **A hand-in started again at random.** Each restart adds a writer, whose small run went first if its id was lower, and the taker dropped what it had kept. The begun run now goes first. A giver also looks for the neighbour that has most.
+- **A fetch turned to a newer epoch after 46 s of 80,** just as a range was verified, and its depot then showed nothing new for minutes. One that has lasted 30 s and is over half done is now finished.
 - **A verified range was recorded only with the next one,** which may be minutes away.
 - **A depot with 15 neighbours asked them for 900 kB at once,** 28 s of its link, and its new links then starved. With no known rate, requests now start at 128 kB in all, and each block pays for two.
 - **Beside a fetch, a hand-in got a sixth of the uplink:** 110 kB a spell, against 490 kB once the downlink's rate was known. Its receipts waited behind the fetch.

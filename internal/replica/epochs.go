@@ -49,7 +49,9 @@ type epochs struct {
 const (
 	// sourcesAnswerWithin is how long a node with neighbours keeps to an overtaken fetch that none of them can serve.
 	sourcesAnswerWithin = 5 * time.Second
-	longestLeeway       = 30 * 24 * time.Hour
+	// A fetch that has lasted longFetch, and is over half done, is finished. To turn would leave the view as old for minutes more.
+	longFetch     = 30 * time.Second
+	longestLeeway = 30 * 24 * time.Hour
 )
 
 // newest is the latest epoch known to be committed.
@@ -142,7 +144,7 @@ func (r *Replica) worthFinishing() bool {
 		return false
 	}
 	p := r.rejoin.Progress()
-	nearlyDone := p.Phase == rejoin.Finishing
+	nearlyDone := p.Phase == rejoin.Finishing || p.Elapsed > longFetch && 0 < p.Left && p.Left < p.Elapsed
 	// After an outage, its sources need a moment to say that they still have it.
 	withinLeeway := p.Elapsed < r.epochs.leeway && r.host.Now().Sub(r.epochs.hopefulAt) < sourcesAnswerWithin
 	wouldWasteMuch := 4*p.BytesUnverified > p.BytesFetched
