@@ -1383,6 +1383,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A depot went on saying that its certificate was revoked, after it had been renewed](bugs/revoked-alarm-outlasts-the-renewal.md) |
 | 3 | broken promise | [A depot with a right clock can have its expired documents quarantined, though they raced nothing](bugs/right-clock-is-doubted-and-expired-values-are-listed.md) |
 | 3 | broken promise | [On slow links, rival ballots and two epochs in a row can keep a depot stale past the minute](bugs/rival-ballots-after-a-heal-outlast-the-minute.md) |
+| 3 | broken promise | [A depot with many undecided claims took no runs for over a minute, while the epoch that it had folded lacked a quorum](bugs/runs-wait-for-an-epoch-that-has-no-quorum.md) |
 | 3 | broken promise | [A depot that keeps retrying an unreadable table can take over a minute to hand over its writes](bugs/salvage-retries-hold-up-a-damaged-depots-writes.md) |
 | 3 | broken promise | [A site's second depot fetches by satellite what the first has](bugs/second-depot-of-a-site-fetches-by-satellite-what-is-next-door.md) |
 | 3 | broken promise | [The runbook for a lost majority left a survivor unable to start, if its third step was run twice](bugs/second-follow-line-stops-a-survivor.md) |

@@ -301,3 +301,29 @@ func TestASwapDoesNotStopTheLoopForAJudgement(t *testing.T) {
 	must(t, <-ended)
 	a.await("it swaps", func() bool { return a.stats.Swaps == swaps+1 })
 }
+
+// Over satellites, the attempts to rescue its ballot go on for more than a minute.
+func TestRunsDoNotWaitForAnEpochThatHasNoQuorum(t *testing.T) {
+	t.Parallel()
+	s := overSatellites(t, 5)
+	a, away := s[0], s[4]
+	away.writeBacklogAlone()
+	a.world.Run(time.Minute)
+	a.claimCrane(api.Edit{Op: api.Put, Doc: []byte(`{}`), IfAbsent: true})
+	awaitCurrent(s[:4]...)
+	for _, d := range s[1:4] {
+		d.foldTakes = time.Hour
+	}
+	before := a.epoch
+	a.Compact(func(epoch.ID, error) {})
+	a.await("it has folded", func() bool { return a.compact.Imminent() && !a.epochs.folding })
+	for _, d := range s[1:4] {
+		d.node.Crash()
+	}
+	a.cfg.MaxUndecided = 1
+	a.world.Heal()
+	a.world.Await("it takes in the backlog", time.Minute, s[:1], func(*depot) bool { return a.store.Seq(away.sync.self) >= 10_000 })
+	if a.epoch != before {
+		t.Error("the epoch had a quorum after all")
+	}
+}

@@ -95,7 +95,12 @@ func (c *Compact) NewestAt() time.Time {
 
 // LacksQuorum reports that the last ballot has had time to find a quorum, and has none.
 func (c *Compact) LacksQuorum() bool {
-	return c.instance != nil && !c.shortSince.IsZero() && c.host.Now().Sub(c.shortSince) >= c.promiseTimeout()
+	return c.instance != nil && c.LacksQuorumFor(c.promiseTimeout())
+}
+
+// LacksQuorumFor reports that ballots have found none for so long.
+func (c *Compact) LacksQuorumFor(d time.Duration) bool {
+	return c.instance != nil && !c.shortSince.IsZero() && c.host.Now().Sub(c.shortSince) >= d
 }
 
 // inquiryDue has the voters take turns, since one answer usually ends all their inquiries.
