@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -119,6 +120,9 @@ func (r *Replica) receiveApart(link host.Link, frame host.Frame) error {
 	return r.ask.ReceiveByBypass(link, peer, frame)
 }
 
+// keyList names an upload's key in an alarm. Only keys in a list are hidden from a token that may not see them.
+func keyList(name string) []string { return []string{view.FileKey(name)} }
+
 // FileStatus is nil while the swarm has none. Unshared counts those of which this node may have the only copy.
 func (r *Replica) FileStatus() (status *api.FileStatus, unshared int, alarms []api.Alarm) {
 	if !r.files.keep.IsUsed() {
@@ -127,11 +131,11 @@ func (r *Replica) FileStatus() (status *api.FileStatus, unshared int, alarms []a
 	s := r.files.keep.Stats()
 	if s.Short > 0 {
 		alarms = append(alarms, api.Alarmf(api.AlarmFilesShort, "files are short of a copy, %d in all, such as %.200q: no other keeper in touch has them yet. "+
-			"They are copied as soon as one can take them. If this lasts, bring back, remove or make room on the others: %q", s.Short, view.FileKey(s.ShortExample), s.Keepers))
+			"They are copied as soon as one can take them. If this lasts, bring back, remove or make room on the others: %s", s.Short, keyList(s.ShortExample), strings.Join(s.Keepers, ", ")))
 	}
 	if s.Lost > 0 {
 		alarms = append(alarms, api.Alarmf(api.AlarmFilesLost, "files have no sound copy at any site, %d in all, such as %.200q. Restore a keeper's backup, upload them again, or delete them",
-			s.Lost, view.FileKey(s.LostExample)))
+			s.Lost, keyList(s.LostExample)))
 	}
 	return &api.FileStatus{
 		Keepers: s.Keepers, Held: s.Held, Cached: s.Cached, CachedBytes: s.CachedBytes, Short: s.Short, Awaited: s.Awaited, Lost: s.Lost,

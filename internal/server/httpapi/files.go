@@ -132,7 +132,9 @@ func (s *Server) getFile(w http.ResponseWriter, r *http.Request, key string) err
 	file, h := u.API(), w.Header()
 	setView(w, &view)
 	out := &leaving{w: w}
-	if isHeld, _ := hasVersion(r.Header, "If-None-Match", file.Upload, false); r.Method != http.MethodHead && !isHeld {
+	if isHeld, _ := hasVersion(r.Header, "If-None-Match", file.Upload, false); isHeld {
+		r.Header.Set("If-None-Match", "*") // package http knows no tag without quotes, and would send the bytes
+	} else if r.Method != http.MethodHead {
 		ctx, done := s.openEnded(w, r)
 		defer done()
 		var fetched int64

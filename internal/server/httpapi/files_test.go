@@ -67,6 +67,7 @@ func TestAFileComesBackWholeOrInPart(t *testing.T) {
 		t.Errorf("a range across two blocks is %q", got)
 	}
 	c.do("GET /v1/files/a/1", "", `If-None-Match: "`+upload+`"`).is(304)
+	c.do("GET /v1/files/a/1", "", "If-None-Match: "+upload).is(304)
 	c.do("GET /v1/docs/a/1", "").is(404)
 	c.do("GET /v1/files?prefix=a&limit=1", "").is(200, `"key":"a"`, `"next":"a"`)
 	c.do("GET /v1/files?prefix=a&limit=1&after=a", "").is(200, `"key":"a/1"`, `"node":"alpha"`, `"next":null`)
@@ -204,6 +205,28 @@ func TestABackupAndAVerificationCoverFiles(t *testing.T) {
 	if err := os.Truncate(a.stored()[0], 20_000); err != nil || !isDamaged() {
 		t.Errorf("a file that is cut short passes: %v", err)
 	}
+}
+
+func TestAnAlarmNamesNoFileToATokenForOtherKeys(t *testing.T) {
+	t.Parallel()
+	c := caller{t, nodetest.Found(t)}
+	c.do("POST /v1/files/pay/1", "secret").is(200)
+	ada := "Authorization: Bearer " + c.do("POST /v1/tokens", `{"name":"ada","role":"read","prefixes":["ada/"]}`).is(200).field("secret")
+	all := "Authorization: Bearer " + c.do("POST /v1/tokens", `{"name":"all","role":"read"}`).is(200).field("secret")
+	c.restartWith(httpapi.Options{Tokens: token.NoFile()})
+	var status string
+	nodetest.Eventually(t, "the file is lost", func() bool {
+		if err := os.RemoveAll(filepath.Join(c.DataDir(), "files")); err != nil {
+			t.Fatal(err)
+		}
+		c.do("GET /v1/files/pay/1?wait=0s", "", all)
+		status = c.do("GET /v1/status", "", ada).body
+		return strings.Contains(status, string(api.AlarmFilesLost))
+	})
+	if strings.Contains(status, "pay/1") {
+		t.Errorf("a token for other keys is told %s", gjson.Get(status, "alarms"))
+	}
+	c.do("GET /v1/status", "", all).is(200, "pay/1")
 }
 
 func TestATokensPrefixesBindFiles(t *testing.T) {
