@@ -184,6 +184,22 @@ func TestFilesThatEveryKeeperHasLostAreCounted(t *testing.T) {
 	s.await("a delete ends the alarm", 5*time.Second, func() bool { return !s.hubs[0].hasAlarm(api.AlarmFilesLost) })
 }
 
+func TestAConfirmationThatBeginsBeforeTheFilesAreListedEnds(t *testing.T) {
+	s := withKeepers(t, 3, 2)
+	d := s.hubs[0]
+	d.upload("scan", 30_000)
+	d.awaitShared(time.Minute)
+	s.hubs[1].stop(false)
+	d.stop(false)
+	d.start()
+	isDone := d.r.Keep().Confirm()
+	if s.Run(time.Minute); isDone() {
+		t.Error("it was confirmed while the other keeper was down")
+	}
+	s.hubs[1].start()
+	s.await("the other keeper confirms it", 30*time.Second, isDone)
+}
+
 func TestAFullKeeperIsPassedOver(t *testing.T) {
 	s := withKeepers(t, 3, 3)
 	full := s.hubs[1]

@@ -166,6 +166,9 @@ func (k *Keep) Confirm() (isDone func() bool) {
 	k.isConfirming = true
 	audit, left, isKnown := k.audits, slices.Clone(k.inOrder), k.hasEntriesForAll()
 	return func() bool {
+		if !isKnown { // as just after a start or an upload
+			left, isKnown = slices.Clone(k.inOrder), k.hasEntriesForAll()
+		}
 		for len(left) > 0 && (left[0].safeAt >= audit || !left[0].keeps || !k.copyOf(left[0]).Has(blob.Whole)) {
 			left = left[1:]
 		}
