@@ -1234,6 +1234,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [A removal that was cut short unseated a sound voter, so the loss of one depot in three ended compaction](bugs/cut-short-removal-unseats-a-sound-voter.md) |
 | 3 | crash or hang | [A damaged depot can stay stale for over a minute while another is away, though it has all that its neighbours have](bugs/damaged-depot-stays-stale-while-another-is-away.md) |
 | 3 | crash or hang | [The epoch after the delete of a deep, retried document takes every depot far past its memory](bugs/deleting-a-deep-retried-document-makes-every-depot-need-over-a-gigabyte.md) |
+| 3 | crash or hang | [A depot that is killed every few seconds while it fetches an epoch does not hand in its backlog](bugs/depot-that-keeps-restarting-never-hands-in-its-backlog.md) |
 | 3 | crash or hang | [An epoch can end a suspension that has just been made, so that one restart stops compaction until the absent return](bugs/epoch-ends-a-new-suspension.md) |
 | 3 | crash or hang | [On a disk that has turned read-only, a large change feed never catches up](bugs/failing-disk-keeps-a-large-feed-from-catching-up.md) |
 | 3 | crash or hang | [The fork runbook leaves the forked side's depots `joining`, if it has several](bugs/fork-runbook-rejoins-the-forked-side.md) |
