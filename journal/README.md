@@ -1414,6 +1414,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Verify passes a folder that has lost its permit](bugs/verify-passes-a-missing-permit.md) |
 | 3 | broken promise | [`tideline verify` passed a shortened `superseded.spool`, and a damaged record of the time](bugs/verify-passes-a-short-spool.md) |
 | 3 | broken promise | [`tideline verify` calls a folder sound although the file with an epoch's lapsed values, or a home's permit, is destroyed](bugs/verify-passes-damaged-lapsed-values.md) |
+| 3 | broken promise | [A returning voter with many undecided claims waited 30 s for runs that it was itself holding back](bugs/voter-waits-for-the-runs-that-it-holds-back.md) |
 | 3 | broken promise | [In a sink's table, a swap under a `DEFERRABLE` constraint waited beside an unrelated change that had to](bugs/waiting-change-holds-up-a-deferrable-swap.md) |
 | 3 | broken promise | [A write to an expired key has the old document listed, if an earlier creation with longer to live has lost](bugs/write-to-an-expired-key-lists-what-was-due.md) |
 

@@ -327,3 +327,25 @@ func TestRunsDoNotWaitForAnEpochThatHasNoQuorum(t *testing.T) {
 		t.Error("the epoch had a quorum after all")
 	}
 }
+
+func TestAVoterThatTakesNoRunsDoesNotWaitForThemToFold(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, "a", "b", "c")
+	a, b, c := s[0], s[1], s[2]
+	a.world.Isolate(c.node)
+	c.claimCrane(api.Edit{Op: api.Put, Doc: []byte(`{}`), IfAbsent: true})
+	c.cfg.MaxUndecided = 1
+	for i := range 10_000 {
+		a.increment(fmt.Sprint("k", i))
+	}
+	a.world.Run(time.Minute)
+	before := a.epoch
+	b.foldTakes = time.Hour
+	a.Compact(func(epoch.ID, error) {})
+	b.await("it folds", func() bool { return b.epochs.folding })
+	b.node.Crash()
+	a.await("the hash is proposed", func() bool { return a.compact.Status().Accepted > 0 })
+	a.world.Heal()
+	c.await("it holds runs back", func() bool { return c.stage() == api.StagePreparing && !c.relay.CaughtUp() })
+	a.world.Await("the epoch is committed", 20*time.Second, s[:1], func(*depot) bool { return a.epoch != before })
+}
