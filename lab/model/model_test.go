@@ -96,6 +96,12 @@ var stories = map[string]string{
 		b delete; b put! {"by":"b"}; epoch b c; b > c
 		c not ListedForACause: {"by":"b"} final lost-claim:{"x":"b"} deleted:{"y":"c"}
 		c shows {"by":"b"} final lost-claim:{"x":"b","y":"c"}`,
+	"a value that an object had beaten shows once that has gone with another creation": `
+		a put {}; a > c; c shows {}; b put {"o":"b"}; a delete; c patch {"o":{"x":"c"}}; b > c
+		c shows {"o":{"x":"c"}} /o="b"; c patch {"o":{"x":"again"}}
+		c not NothingComesBack: {"o":"b"} /o={"x":"again"}
+		a > c
+		c shows {"o":"b"} deleted:{"o":{"x":"again"}}`,
 	"a write that raced nothing lands": `
 		a put {"v":"old"}; a > b; b shows {"v":"old"}; a patch {"x":"a"}; b patch {"y":"b"}; b > a
 		a shows {"v":"old","x":"a","y":"b"}

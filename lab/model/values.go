@@ -122,6 +122,9 @@ func (k *key) whatReplaces(v *value) (Rule, *edit) {
 		if !k.stands(r) || v.increment && !r.ends() && k.wasSettled(r) { // a set that was discarded sets nothing
 			continue
 		}
+		if r.leavesInConflict(v) && k.of(r).quarantined { // it had only gone on beating the value
+			continue
+		}
 		if !v.increment || r.ends() {
 			return NothingComesBack, r
 		}
