@@ -21,8 +21,8 @@ type staging struct {
 	record  plan.Record
 }
 
-// quorumReturnsWithin is how long runs wait for an epoch whose ballot has lost its quorum. On slow links its rescues outlast the minute.
-const quorumReturnsWithin = 30 * time.Second
+// votersReturnWithin is how long runs wait for an epoch on which nobody is at work. On slow links its rescues outlast the minute.
+const votersReturnWithin = 30 * time.Second
 
 // may goes by the present facts, since a frame or a job can change them between two ticks.
 func (r *Replica) may(wanted plan.Permits) bool { return plan.PermitsOf(r.stage()).Allow(wanted) }
@@ -43,7 +43,7 @@ func (r *Replica) stage() api.Stage {
 		Searching: fetch == rejoin.Searching || fetch == rejoin.Idle && !adopting,
 		Fetching:  fetch != rejoin.Searching && fetch != rejoin.Idle,
 		Building:  r.rejoin.Building(),
-		Rejudging: (adopting || r.compact.Imminent() && !r.compact.LacksQuorumFor(quorumReturnsWithin)) && r.hasManyUndecided(),
+		Rejudging: (adopting || r.compact.Imminent() && !r.compact.IdleFor(votersReturnWithin)) && r.hasManyUndecided(),
 		Sifting:   r.sync.sifting.running.Load() || r.sync.sifting.due.Load() && r.store.HasUnsent(),
 	}.Stage()
 }

@@ -6,12 +6,12 @@
 
 **Exposed:** It took 200,000 undecided claims or a restart from saved verdicts, and a return during a vote that needed that voter. The epoch came 30 s late, and the swarm could miss the minute.
 
-**Found by:** history 4025 of CI's 9,600. The kind and rank are model-labelled.
+**Found by:** histories 4025 and 7466 of CI's 9,600. The kind and rank are model-labelled.
 
 ## The cause
 
 Such a depot takes no runs once the next epoch's hash is known. But a voter that lacks the cut's changes, and is catching up, waits `backlogWait` for them before it fetches the candidate instead.
-The history had few claims, and met this for [the same reason as another](runs-wait-for-an-epoch-that-has-no-quorum.md).
+The histories had few claims, and met this for [the same reason as another](runs-wait-for-an-epoch-that-has-no-quorum.md).
 
 ## The fix
 

@@ -95,12 +95,7 @@ func (c *Compact) NewestAt() time.Time {
 
 // LacksQuorum reports that the last ballot has had time to find a quorum, and has none.
 func (c *Compact) LacksQuorum() bool {
-	return c.instance != nil && c.LacksQuorumFor(c.promiseTimeout())
-}
-
-// LacksQuorumFor reports that ballots have found none for so long.
-func (c *Compact) LacksQuorumFor(d time.Duration) bool {
-	return c.instance != nil && !c.shortSince.IsZero() && c.host.Now().Sub(c.shortSince) >= d
+	return c.instance != nil && !c.shortSince.IsZero() && c.host.Now().Sub(c.shortSince) >= c.promiseTimeout()
 }
 
 // inquiryDue has the voters take turns, since one answer usually ends all their inquiries.

@@ -155,6 +155,14 @@ func (c *Compact) Advancing() bool {
 	return c.Imminent() && c.silence(c.host.Now()) < c.ballotTimeout()
 }
 
+// IdleFor reports that no node has worked toward the highest ballot's value for so long, and that it is undecided. Its rescues may go on.
+func (c *Compact) IdleFor(d time.Duration) bool {
+	if c.instance == nil || c.current == nil || c.folding != nil || c.decided() {
+		return false
+	}
+	return c.host.Now().Sub(later(later(c.progressAt, c.headwayAt), later(c.current.heardAt, c.current.foldBegan))) >= d
+}
+
 // OthersAtWork reports that another node has lately said that the ballot waits for its fold or its fetch.
 func (c *Compact) OthersAtWork() bool {
 	return c.instance != nil && c.host.Now().Sub(c.othersProgressAt) < c.ballotTimeout()
