@@ -37,8 +37,10 @@ type Site struct {
 	Upstream string `json:"upstream,omitempty"`
 	// LastHeard errs early. For another depot's leaf that is in touch, it does so by a minute or two.
 	LastHeard time.Time `json:"last_heard,omitzero"`
-	// Unsent counts its changes that are on no other disk. It is 0 while they all leave within five seconds.
+	// Unsent counts its changes and files that may be on no other disk. It is 0 while they all leave within five seconds.
 	Unsent *uint64 `json:"unsent,omitempty"`
+	// UnsentFiles is how many of those are files, as in [Unshared].
+	UnsentFiles uint64 `json:"unsent_files,omitempty"`
 	// SecondsLeft estimates the rest of a fetch.
 	SecondsLeft float64 `json:"seconds_left,omitempty"`
 	// These are as in [LeafStatus], as of Reported. They outlast the site's absence, until the month ends.

@@ -87,6 +87,9 @@ func siteRow(s api.Site, now time.Time) []string {
 	if s.Unsent != nil {
 		unsent = fmt.Sprint(*s.Unsent)
 	}
+	if s.UnsentFiles > 0 {
+		unsent += fmt.Sprintf(" (files: %d)", s.UnsentFiles)
+	}
 	if s.SecondsLeft > 0 {
 		left = seconds(s.SecondsLeft)
 	}

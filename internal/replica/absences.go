@@ -31,7 +31,7 @@ func (r *Replica) absences(now int64) (all []epoch.Absence) {
 			a = before[i]
 		}
 		isLevel := site.State == api.StateCurrent || site.State == api.StatePaced
-		isPresent := site.Name == r.cfg.Store.Name || isLevel && (site.Unsent == nil || *site.Unsent == 0)
+		isPresent := site.Name == r.cfg.Store.Name || isLevel && (site.Unsent == nil || *site.Unsent == site.UnsentFiles)
 		if a.Writes = r.writesOf(site); len(a.Writes) == 0 || isPresent && (!wasAbsent || a.IsBack) {
 			continue
 		}

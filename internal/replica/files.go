@@ -22,6 +22,9 @@ type filing struct {
 	// falls is [store.Store.Falls], and wasDamaged [Replica.damaged], as of the last tick.
 	falls      uint64
 	wasDamaged bool
+	// unshared is [keep.Stats.Unshared] as of countedAt. It was last 0 at sharedAt.
+	unshared            int
+	countedAt, sharedAt time.Time
 }
 
 // Files is the node's access to their descriptions. Any goroutine may call it.
@@ -83,6 +86,7 @@ func (r *Replica) tendFiles() {
 		f.keep.TouchAll()
 	}
 	f.keep.Tick()
+	r.countFiles()
 	if !r.cfg.Keeper && !f.keep.IsKeeper() || r.state != api.StateCurrent || !f.enlist.ready(r) || r.members.Outdated() {
 		return
 	}
@@ -93,6 +97,25 @@ func (r *Replica) tendFiles() {
 			return err
 		}, nil)
 	}
+}
+
+// countFiles does so once a second, since that takes long at a keeper in an audit.
+func (r *Replica) countFiles() {
+	f, now := &r.files, r.host.Now()
+	if f.keep.IsUsed() && now.Sub(f.countedAt) >= time.Second {
+		f.unshared, f.countedAt = f.keep.Stats().Unshared, now
+	}
+	if f.unshared == 0 {
+		f.sharedAt = now
+	}
+}
+
+// unsentFiles counts the unshared ones, unless there were none within unsentAfter.
+func (r *Replica) unsentFiles() uint64 {
+	if r.countFiles(); r.host.Now().Sub(r.files.sharedAt) < unsentAfter {
+		return 0
+	}
+	return uint64(r.files.unshared)
 }
 
 // isForKeep reports whether a bulk link carries files, or a frame makes it so.

@@ -52,7 +52,7 @@ func (r *Replica) Fleet() (api.Fleet, error) {
 }
 
 func (r *Replica) report() fleet.Report {
-	report := fleet.Report{State: r.state}
+	report := fleet.Report{State: r.state, UnsentFiles: r.unsentFiles()}
 	if count, seconds := r.Unsent(); seconds >= unsentAfter.Seconds() {
 		report.Unsent = count
 	}

@@ -47,7 +47,8 @@ func (s *swarm) checkFleet() {
 		s.await("all know how "+site.Name+" is", time.Minute, func() bool {
 			return !slices.ContainsFunc(s.hubs, func(d *depot) bool {
 				got, own := d.sees(site), site.status()
-				return !got.InTouch() || got.Unsent == nil || (*got.Unsent > 0) != (own.Unshared.Unsent > 0) || site.isLeaf() && got.Upstream != own.Leaf.Upstream
+				return !got.InTouch() || got.Unsent == nil || (*got.Unsent > got.UnsentFiles) != (own.Unshared.Unsent > 0) || (got.UnsentFiles > 0) != (own.Unshared.Files > 0) ||
+					site.isLeaf() && got.Upstream != own.Leaf.Upstream
 			})
 		})
 	}

@@ -93,7 +93,11 @@ const (
 )
 
 func (r Report) appendTo(b []byte) []byte {
-	b = wire.AppendBool(append(b, byte(max(slices.Index(states, r.State), 0)), byte(max(slices.Index(stages, r.Stage), 0))), r.IsHome)
+	filesAndHome := min(r.UnsentFiles, maxNumber) << 1 // so that a site with no files pays nothing for them
+	if r.IsHome {
+		filesAndHome++
+	}
+	b = wire.AppendUvarint(append(b, byte(max(slices.Index(states, r.State), 0)), byte(max(slices.Index(stages, r.Stage), 0))), filesAndHome)
 	b = wire.AppendUvarint(wire.AppendUvarint(b, r.Unsent), uint64((min(r.Left, maxLeft)+time.Second-1)/time.Second))
 	for _, bytes := range []int64{r.MonthBytes, r.ForecastBytes, r.BudgetBytes} {
 		b = wire.AppendUvarint(b, uint64(min(max(bytes, 0), maxBytes)))
@@ -102,8 +106,9 @@ func (r Report) appendTo(b []byte) []byte {
 }
 
 func readReport(r *wire.Reader) Report {
+	state, stage, filesAndHome := readOneOf(r, states), readOneOf(r, stages), readUpTo(r, 2*maxNumber+1)
 	report := Report{
-		State: readOneOf(r, states), Stage: readOneOf(r, stages), IsHome: r.Bool(), Unsent: r.Uvarint(),
+		State: state, Stage: stage, IsHome: filesAndHome&1 != 0, UnsentFiles: uint64(filesAndHome >> 1), Unsent: r.Uvarint(),
 		Left:       time.Duration(readUpTo(r, int64(maxLeft/time.Second))) * time.Second,
 		MonthBytes: readUpTo(r, maxBytes), ForecastBytes: readUpTo(r, maxBytes), BudgetBytes: readUpTo(r, maxBytes), Alarms: strings.Clone(r.Text()),
 	}

@@ -186,7 +186,8 @@ func (f *Fleet) describe(name string, now time.Time) api.Site {
 	case s.State == "":
 		s.State = api.StateLinked
 	case s.State == r.State && (isFirstHand || f.isLevel()):
-		s.Stage, s.Unsent, s.SecondsLeft = r.Stage, &r.Unsent, r.after(secondOf(now).sub(r.at)).Left.Round(time.Second).Seconds()
+		s.Unsent, s.UnsentFiles = new(r.Unsent+r.UnsentFiles), r.UnsentFiles
+		s.Stage, s.SecondsLeft = r.Stage, r.after(secondOf(now).sub(r.at)).Left.Round(time.Second).Seconds()
 	}
 	return s
 }

@@ -11,8 +11,8 @@ import (
 type Report struct {
 	State string
 	Stage api.Stage
-	// These are as in [api.Site].
-	Unsent                                 uint64
+	// These are as in [api.Site], but Unsent counts only changes.
+	Unsent, UnsentFiles                    uint64
 	Left                                   time.Duration
 	MonthBytes, ForecastBytes, BudgetBytes int64
 	// The rest are a leaf's. Alarms has their codes, with spaces between. IsHome says that it holds a zone.
@@ -28,7 +28,7 @@ func (r Report) after(d time.Duration) Report {
 
 func (r Report) differsFrom(was Report) bool {
 	return r.State != was.State || r.Stage != was.Stage || r.Alarms != was.Alarms || r.IsHome != was.IsHome || r.BudgetBytes != was.BudgetBytes ||
-		isFar(r.Unsent, was.Unsent, 4, 0) || isFar(r.Left, was.Left, 4, 2*time.Second)
+		isFar(r.Unsent, was.Unsent, 4, 0) || isFar(r.UnsentFiles, was.UnsentFiles, 4, 0) || isFar(r.Left, was.Left, 4, 2*time.Second)
 }
 
 func (r Report) billDiffersFrom(was Report) bool {

@@ -58,6 +58,6 @@ func (out sink) site(s api.Site, fleet api.Fleet) {
 	known("tideline_site_month_bytes", "What a site's links have carried in this calendar month.", s.MonthBytes > 0, float64(s.MonthBytes))
 	known("tideline_site_forecast_bytes", "What that is likely to come to.", s.ForecastBytes > 0, float64(s.ForecastBytes))
 	if s.Unsent != nil {
-		out.gauge("tideline_site_unsent", "A site's changes that are on no other disk, once one has waited for five seconds.", float64(*s.Unsent), "site", s.Name)
+		out.gauge("tideline_site_unsent", "A site's changes and files that may be on no other disk, once one has waited for five seconds.", float64(*s.Unsent), "site", s.Name)
 	}
 }

@@ -140,6 +140,7 @@ class Site(TypedDict):
     upstream: NotRequired[str]
     last_heard: NotRequired[str]
     unsent: NotRequired[int]
+    unsent_files: NotRequired[int]
     seconds_left: NotRequired[int]
     month_bytes: NotRequired[int]
     forecast_bytes: NotRequired[int]
