@@ -20,6 +20,22 @@ import (
 // Files is the node's access to their descriptions.
 func (n *Node) Files() *files.Book { return n.replica.Files() }
 
+// Only [Verify] reads the inventory, so a node starts and stops whatever becomes of it.
+func (n *Node) dropInventory(disk vfs.FS) {
+	if err := blob.DropInventory(disk); err != nil {
+		n.log.Warn("could not delete the last list of this node's files", "error", err)
+	}
+}
+
+func (n *Node) saveInventory() {
+	if n.replica.Store().Hung() != nil {
+		return
+	}
+	if err := n.Files().Folder.SaveInventory(); err != nil {
+		n.log.Warn("could not list this node's files, so verify will not notice if one goes", "error", err)
+	}
+}
+
 // PutFile is [files.Book.Put]. It then waits a while for so many disks to have both the bytes and the description.
 func (n *Node) PutFile(ctx context.Context, in files.Incoming, copies int, wait time.Duration) (api.FileReceipt, error) {
 	r, name, err := n.Files().Put(ctx, in, rand.Uint64()|1)

@@ -113,6 +113,7 @@ type Node struct {
 	gate      gate
 	age       diskAge
 	name      string
+	log       *slog.Logger
 	alarms    func() []api.Alarm
 	tending   sync.WaitGroup // what runs beside the loop
 }
@@ -144,7 +145,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	} else if cfg.Uptime == nil {
 		cfg.Uptime = machineUptime()
 	}
-	n := &Node{name: sc.Name, unlock: unlock, alarms: cfg.Alarms, stopped: make(chan struct{})}
+	n := &Node{name: sc.Name, log: sc.Log, unlock: unlock, alarms: cfg.Alarms, stopped: make(chan struct{})}
 	n.gate.set(nil)
 	hasRoom := func() error { return vfs.CheckRoom(disk, 0) }
 	if len(cfg.Leaf.Upstreams) > 0 {
@@ -182,6 +183,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
 	}
 	id, _ := n.replica.Store().Epoch()
+	n.dropInventory(disk)
 	n.age = diskAge{disk: disk, uptime: cfg.Uptime, log: sc.Log}
 	n.age.load(id.Number == 0 || rc.Origin == catchup.Copied)
 	n.Front = n.replica.Front()
@@ -230,6 +232,7 @@ func (n *Node) Close() error {
 	n.stop()
 	<-n.stopped
 	n.tending.Wait()
+	n.saveInventory()
 	return errors.Join(n.transport.Close(), n.replica.Close(), n.unlock.Close())
 }
 

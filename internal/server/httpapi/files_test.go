@@ -205,6 +205,19 @@ func TestABackupAndAVerificationCoverFiles(t *testing.T) {
 	if err := os.Truncate(a.stored()[0], 20_000); err != nil || !isDamaged() {
 		t.Errorf("a file that is cut short passes: %v", err)
 	}
+	for _, lost := range []string{a.stored()[0], filepath.Join(alpha.DataDir(), "files")} {
+		if err := os.RemoveAll(lost); err != nil || !isDamaged() {
+			t.Errorf("a folder that has lost %s passes: %v", lost, err)
+		}
+	}
+	alpha.Start()
+	for _, key := range []string{"alpha", "beta", "gamma"} {
+		a.do("DELETE /v1/files/"+key, "").is(200)
+	}
+	nodetest.Eventually(t, "no bytes are left", func() bool { return len(a.stored()) == 0 })
+	if alpha.Stop(); isDamaged() {
+		t.Error("files that have been erased are missed")
+	}
 }
 
 func TestAnAlarmNamesNoFileToATokenForOtherKeys(t *testing.T) {

@@ -199,6 +199,7 @@ func (f *Folder) Named() []ID {
 // Inspect reads a stopped node's blobs, and changes nothing.
 func Inspect(ctx context.Context, disk vfs.FS) error {
 	f, failure := Open(disk)
+	failure = errors.Join(failure, f.checkInventory())
 	for _, id := range f.Named() {
 		if _, _, err := f.Check(id, 0, MaxBytes+1); ctx.Err() != nil {
 			return ctx.Err()
