@@ -121,18 +121,15 @@ func CheckKey(key string) error {
 }
 
 // read runs a query on one view, for a key or a prefix.
-func (b *Book) read(key string, isPrefix bool, query func(*view.View) error) (about api.View, err error) {
-	v, err := b.Front.View()
-	if err != nil {
-		return about, front.Problem(err)
-	}
-	defer v.Close()
-	if err = cmp.Or(b.Store.CheckRead(key, isPrefix), v.Withheld.CheckPrefix(view.FilePrefix+key)); err == nil && !b.HasDescriptions() {
-		err = errNotYet
-	} else if err == nil {
-		err = query(v)
-	}
-	return b.Front.Describe(v.Epoch()), front.Problem(err)
+func (b *Book) read(key string, isPrefix bool, query func(*view.View) error) (api.View, error) {
+	return b.Front.Read(func(v *view.View) error {
+		if err := cmp.Or(b.Store.CheckRead(key, isPrefix), v.Withheld.CheckPrefix(view.FilePrefix+key)); err != nil {
+			return err
+		} else if !b.HasDescriptions() {
+			return errNotYet
+		}
+		return query(v)
+	})
 }
 
 func latestFirst(a, b Upload) int {

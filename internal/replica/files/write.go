@@ -36,12 +36,12 @@ var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
 // Put returns once an upload's bytes and its description are durable, with its name. The number must be random, and not zero.
 func (b *Book) Put(ctx context.Context, in Incoming, number uint64) (r api.FileReceipt, name string, err error) {
 	if r.View, err = b.admit(ctx, in); err != nil {
-		return r, "", err
+		return r, "", unwritten(err)
 	}
 	u := Upload{Blob: blob.Blob{Name: nameOf(in.Key, number), Origin: b.Node}}
 	defer b.Added(u.Name)
 	if err := b.store(&u, in); err != nil {
-		return r, "", errors.Join(front.Problem(err), b.Folder.Remove(blob.IDOf(u.Name), blob.All))
+		return r, "", errors.Join(unwritten(front.Problem(err)), b.Folder.Remove(blob.IDOf(u.Name), blob.All))
 	}
 	u.Time, r.SHA256, r.Size = b.TimeOfDay(), hex.EncodeToString(u.SHA256[:]), u.Size
 	errand := store.Errand{IdempotencyKey: in.IdempotencyKey, Verb: "upload", ID: in.Key + view.FileSeparator + r.SHA256}
@@ -54,6 +54,17 @@ func (b *Book) Put(ctx context.Context, in Incoming, number uint64) (r api.FileR
 	})
 	r.Upload, r.Change, r.View = view.FormatVersion(number), receipt.Change, receipt.View
 	return r, nameOf(in.Key, number), err
+}
+
+// unwritten marks a failure that came before the description was written. One that comes later leaves the upload in doubt.
+func unwritten(err error) error {
+	problem, ok := errors.AsType[*api.Error](err)
+	if !ok {
+		return err
+	}
+	marked := *problem // it may be shared
+	marked.NothingWritten = true
+	return &marked
 }
 
 // admit refuses all that it can before any byte is read.
