@@ -139,6 +139,50 @@ func TestFilesKeepToALeafsBudget(t *testing.T) {
 	}
 }
 
+func TestTheFleetShowsAnUploadThatHasNotLeft(t *testing.T) {
+	s := withKeepers(t, 3, 2)
+	ship, shore := s.addLeaf("ship", vsat, 0, s.hubs[0]), s.hubs[2]
+	s.converge()
+	ship.upload("film", 8_000_000)
+	s.Run(20 * time.Second)
+	for _, when := range []string{"at first", "after a restart"} {
+		for range 100 {
+			if s.Run(100 * time.Millisecond); shore.sees(ship).Unsent != nil && *shore.sees(ship).Unsent == 0 {
+				t.Fatalf("%s, nothing is said to be unsent", when)
+			}
+		}
+		if got := shore.sees(ship); got.UnsentFiles != 1 || *got.Unsent != 1 {
+			t.Errorf("%s, the shore says %+v", when, got)
+		}
+		ship.stop(false)
+		ship.start()
+	}
+	ship.awaitShared(5 * time.Minute)
+	s.await("the shore sees that it has left", 20*time.Second, func() bool { n := shore.sees(ship).Unsent; return n != nil && *n == 0 })
+}
+
+func TestAFileThatALeafsBudgetHoldsBackIsOnItsWay(t *testing.T) {
+	s := withKeepers(t, 4, 2)
+	ship := s.addLeaf("ship", simnet.LAN, 0, s.hubs[2])
+	ship.leaf.MonthlyBytes = 2e9
+	s.hubs[1].Path = simnet.GEO
+	s.converge()
+	ship.upload("photo", 20_000)
+	s.await("it is shared", 20*time.Minute, func() bool {
+		for _, d := range s.hubs {
+			if u, _, err := d.r.Files().Find(ctx, "photo", ""); err == nil {
+				d.r.Keep().Want(u.Blob, time.Second, func(err error) {
+					if err != nil && !errors.Is(err, keep.ErrFetching) {
+						t.Fatalf("at %v a read at %s gets: %v", s.Elapsed(), d.Name, err)
+					}
+				})
+			}
+		}
+		s.Run(time.Second)
+		return ship.status().Unshared.Files == 0
+	})
+}
+
 func TestALostKeepersCopiesAreMadeUp(t *testing.T) {
 	s := withKeepers(t, 4, 2)
 	for i := range 7 {
@@ -206,6 +250,8 @@ func TestAFullKeeperIsPassedOver(t *testing.T) {
 	full.disk.SetCapacity(2*full.disk.Used() + 1_000_000)
 	if _, _, err := full.r.Files().Put(ctx, files.Incoming{Key: "film", Size: -1, Body: io.LimitReader(rand.NewChaCha8([32]byte{}), 9e6)}, 1); api.CodeOf(err) != api.CodeDiskFull || full.blobBytes() > 0 {
 		t.Errorf("an upload that does not fit gets %v, and leaves %d bytes", err, full.blobBytes())
+	} else if problem, _ := errors.AsType[*api.Error](err); !problem.NothingWritten {
+		t.Error("the refusal leaves the upload in doubt")
 	}
 	for _, d := range []*depot{s.hubs[0], s.hubs[2]} {
 		d.upload("film/"+d.Name, 5_000_000)
@@ -219,6 +265,58 @@ func TestAFullKeeperIsPassedOver(t *testing.T) {
 	for _, d := range []*depot{s.hubs[0], s.hubs[2]} {
 		d.upload("photo/"+d.Name, 5000)
 		d.awaitShared(20 * time.Second)
+	}
+}
+
+func TestADepotThatLacksADescriptionAnswersAsForADocument(t *testing.T) {
+	s := withKeepers(t, 3, 2)
+	d := s.hubs[2]
+	compare := func(key string) {
+		for range 300 {
+			s.Run(100 * time.Millisecond)
+			_, ofDoc, docErr := d.r.Front().Get(ctx, key)
+			_, ofFile, fileErr := d.r.Files().Find(ctx, key, "")
+			if fileErr != nil && (ofFile != ofDoc || api.CodeOf(fileErr) != api.CodeOf(docErr)) {
+				t.Fatalf("%s: a file gets %v in %+v, and a later document %v in %+v", key, fileErr, ofFile, docErr, ofDoc)
+			}
+		}
+	}
+	write := func(key string) {
+		s.hubs[0].upload(key, 1000)
+		s.hubs[0].write(api.Put, key, `{}`)
+	}
+	write("lost")
+	s.converge()
+	d.stop(false)
+	for _, name := range d.disk.Files() {
+		if strings.HasPrefix(name, "overlay") || strings.HasPrefix(name, "log") {
+			d.disk.Lose(name)
+		}
+	}
+	d.start()
+	compare("lost")
+	s.converge()
+	d.disk.SetCapacity(d.disk.Used() + 100)
+	s.Run(5 * time.Second)
+	write("full")
+	if compare("full"); d.has("full") {
+		t.Error("the full disk took the document")
+	}
+}
+
+func TestAReadOfAFileThatBeganStaleSaysSo(t *testing.T) {
+	s := withKeepers(t, 3, 2)
+	d := s.hubs[2]
+	s.Isolate(d.Node)
+	s.hubs[0].upload("scan", 1000)
+	s.Run(time.Minute)
+	book := &files.Book{Front: d.r.Front(), Store: d.r.Store(), HasDescriptions: func() bool { // which is asked once the view has been taken
+		s.Heal()
+		s.converge()
+		return true
+	}}
+	if _, about, err := book.Find(ctx, "scan", ""); api.CodeOf(err) != api.CodeNotFound || !about.Stale {
+		t.Errorf("it gets %v, in %+v", err, about)
 	}
 }
 

@@ -158,6 +158,8 @@ type tally struct {
 	isPassed, isDone bool
 	// isInDoubt says that a site which may have it has not said.
 	isInDoubt bool
+	// hasSource says that one has it, and failure why no fetch could start from there.
+	hasSource bool
 	failure   error
 }
 
@@ -254,7 +256,7 @@ func (k *Keep) hear(r *round, t *tally, site string, s state) {
 		t.isInDoubt = true
 	case !slices.Contains(t.spoilt, site):
 		t.failure = k.startFetch(t.entry, site)
-		t.isDone, t.isInDoubt = true, true
+		t.isDone, t.isInDoubt, t.hasSource = true, true, true
 	}
 }
 

@@ -106,13 +106,15 @@ func (k *Keep) tell(e *entry, outcome error) {
 	}
 }
 
-// noteFailure follows a round that has started no fetch.
+// noteFailure follows a round that has left no fetch running.
 func (k *Keep) noteFailure(e *entry, t *tally) {
 	switch {
 	case t.taking > 0 || errors.Is(t.failure, errBusy):
 		e.want.failure = nil
 	case t.failure != nil:
 		k.tell(e, t.failure)
+	case t.hasSource: // its fetch has ended before the round, as when a leaf's budget puts it off
+		e.want.failure = nil
 	case t.isInDoubt:
 		k.tell(e, ErrNoHolder)
 	default:
