@@ -6,6 +6,7 @@
 
 **Summary:** a tester who wrote none of it played 19 scripts on swarms of 2 to 8 real nodes. No file that had been acknowledged came back wrong, or was lost while one of its holders still belonged to the swarm.
 Three faults were found and fixed: an alarm told a token a key that it may not see, `status --wait` could stall for a minute, and one conditional read got a 200 with no body.
+Five lesser findings were followed up afterwards, and two bugs are open.
 
 The scripts used `lab/bugs/testdata/lib`, on two cores of a busy machine. Most ran once, and they are not kept.
 
@@ -35,14 +36,25 @@ Each test fails without its fix.
 | [What an absent site may need](882-what-an-absent-site-may-need.md) | 12,000 documents expired while a ship and a depot were away. Their 200 timely edits were listed as lapsed, and none was quarantined. A leaf with every key was meanwhile killed now and then among 24 epochs of long values, and ended right |
 | [The fleet](../docs/fleet.md) | A hub was killed with ships absent, restarted, and wiped. A ship moved, every node restarted, and a hub went back to 0.4.0 with its ship dead. `last_heard` was never late |
 
-## What may surprise, and was left
+## What surprised, and what became of it
 
-- **The fleet shows `unsent` 0 for a ship whose upload has not left,** since it counts only changes. To remove such a ship loses the file to the swarm: `files_lost` says so, and the ship still serves it. The manual now says what is counted.
-- When a hub restarts, a ship of its that was last heard under 55 s ago goes from `away` back to `current`, for up to a second here. That is within the patience that the manual states.
-- On a budget of 2 GB a month, a new leaf took about two minutes to share 20 kB. A reader meanwhile once got a 503 that said that no holder was in touch, though the leaf was.
-- A depot that has lost its overlay, or has a nearly full disk, says 404 of files whose descriptions it lacks. The full one still called itself `current` 7 s after the first that it missed.
-- `verify` passes a keeper's folder from which a whole file has gone. The node finds that out when it starts.
-- The Python client takes an upload's 507 for an unknown outcome.
+These were mended afterwards, in the simulator and in the packages' tests. The tester's scripts were not played again.
+
+| What a user saw | Cause and change | Test |
+|---|---|---|
+| The fleet showed `unsent` 0 for a ship whose upload had not left | It counted only changes. It now adds the site's unshared files, and `unsent_files` gives them apart. They share a number with the mark of a home, so a report with none is as it was. An epoch's list of absent sites still goes by changes alone | `TestTheFleetShowsAnUploadThatHasNotLeft` |
+| `verify` passed a keeper's folder from which a whole file had gone | Nothing said what should be there. A node now lists its kept files as it stops. The descriptions would not do: they would call a keeper damaged that has yet to fetch a file, and the latest are only in the log | `TestABackupAndAVerificationCoverFiles` |
+| A depot with no overlay, or a nearly full disk, said 404 of files | In the simulator it says the same of documents, with the same mark, so that stays. But files had a read of their own, which took the mark after the query, and did not ask whether the snapshot had been misread. They now use the documents' | `TestADepotThatLacksADescriptionAnswersAsForADocument`, `TestAReadOfAFileThatBeganStaleSaysSo` |
+| A reader was told that no holder was in touch, while a leaf on a budget was sending | The leaf said that it had the file, and then put off the first piece. If a slower site held the round open until after that, the round seemed to have found nobody. The reader now gets 202 | `TestAFileThatALeafsBudgetHoldsBackIsOnItsWay` |
+| The Python client took an upload's 507 for an unknown outcome | So it is, if the disk fills as the description is written, and the answer did not say which. A refusal from before that now has `nothing_written` | `TestAFullKeeperIsPassedOver`, `test_an_upload_that_does_not_fit_is_refused` |
+
+## What was left
+
+- Nothing stops the removal of a site that has unsent files, or unsent changes. `files_lost` then says so, and the ship still serves them.
+- A node that has crashed has no list, so [`verify` passes its folder with a whole file gone](bugs/verify-misses-a-lost-file-after-a-crash.md). The node finds that out when it starts.
+- A depot whose disk is nearly full called itself `current` 7 s after the first description that it missed.
+- On a budget of 2 GB a month, a new leaf took about two minutes to share 20 kB.
+- [A ship is `current` for a moment when its hub restarts](bugs/absent-ship-is-current-for-a-moment-when-its-hub-restarts.md).
 
 ## Not covered
 
