@@ -12,7 +12,7 @@ The times are processor seconds at full size, from the rig as in [journal 831](8
 
 A stayer decoded 12 million entries to find the 30,000 that were its own. It now looks for its writers' eight bytes in each document's encoded entries, and decodes only those that have them, and tombstones. It passes over the parent's cells without decoding them.
 
-That is not quite the same search, so it counts only if it matches the fold's tally. Otherwise the exact one runs at the swap.
+That is not quite the same search, so it counts only if it matches the fold's tally. Otherwise the exact one runs at the swap. On 600 nodes it did not match at 75 stayers: see [journal 960](960-why-43-depots-found-too-few-dropped-values.md).
 
 Two fifths of what is left is uncompressing, mostly of the overlay. A node that uses its tail does that twice. One pass for both would save about 1.3 s, and is not built. Nor is starting at the draft.
 

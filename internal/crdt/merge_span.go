@@ -184,6 +184,10 @@ func peekPath(entry string) Path {
 // SkipEntry passes over an entry, which it does not check.
 func SkipEntry(r *wire.Reader) {
 	head, _, _ := readUpToPath(r)
+	skipAfterPath(r, head)
+}
+
+func skipAfterPath(r *wire.Reader, head byte) {
 	r.Uvarint()
 	r.Text()
 	skipAfterValue(r, head)
