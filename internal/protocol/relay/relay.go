@@ -106,6 +106,10 @@ type Config struct {
 	// a use for its inbox. It only slows a real one, so set it only in tests.
 	// See journal/740-a-node-that-is-short-of-processor.md.
 	BatchTakes time.Duration
+	// HeedsStrain lets a node count as strained: see strain.go. It is meant to gain a lone slow node the processor for its catching up,
+	// which has not been shown. It is off because among 600 nearly all were strained at once: their inboxes filled, and they did the same work late.
+	// Turn it on in tests, and to measure a rule that only the slowest few meet. See journal/961-where-a-stayers-core-went.md.
+	HeedsStrain bool
 	// OneCore says that jobs and the loop share a processor. AwaitsProcessor, if set, reports that an epoch or a backlog waits for it.
 	OneCore         bool
 	AwaitsProcessor func() bool

@@ -7,6 +7,7 @@ import "time"
 //
 // Neighbours are then told to prefer other sources. And while it has catching up to do, its live changes are
 // put off: they wait in the inbox. That is the same work in another order, and cheaper, since it passes none on. See journal 851.
+// All of this needs [Config.HeedsStrain], which is off by default.
 type strain struct {
 	// load is the share of the time that live changes take, counting what other threads take meanwhile. It stands still while they are put off.
 	load float64
@@ -46,6 +47,9 @@ func (s *strain) price() time.Duration {
 
 // reviewStrain decides, at each tick, whether live changes are put off.
 func (in *receiver) reviewStrain(now time.Time) {
+	if !in.cfg.HeedsStrain {
+		return
+	}
 	s := &in.strain
 	s.measure(now)
 	isStarving := s.load > starvingLoad && in.runsHaveWaited(runsStarveAfter, now)

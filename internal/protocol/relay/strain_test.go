@@ -18,6 +18,7 @@ func loaded(t *testing.T, share float64) (s *swarm, slow *node) {
 	slow = slices.MaxFunc(s.nodes[:11], func(a, b *node) int { return a.relayed() - b.relayed() })
 	before := slow.in.batches
 	s.Run(5 * time.Second)
+	slow.cfg.HeedsStrain = true
 	slow.cfg.OneCore, slow.cfg.BatchTakes = true, time.Duration(share*float64(5*time.Second)/float64(slow.in.batches-before))
 	s.Run(15 * time.Second)
 	return s, slow
@@ -38,11 +39,11 @@ func (n *node) relayed() (count int) {
 func TestOnlyAStrainedNodeWithOneCorePutsOffLiveChangesForItsRuns(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		share            float64
-		oneCore, putsOff bool
-	}{{0.9, true, true}, {0.55, true, true}, {0.3, true, false}, {0.9, false, false}} {
+		share                   float64
+		heeds, oneCore, putsOff bool
+	}{{0.9, true, true, true}, {0.55, true, true, true}, {0.3, true, true, false}, {0.9, true, false, false}, {0.9, false, true, false}} {
 		s, slow := loaded(t, c.share)
-		slow.cfg.OneCore, slow.jobTime = c.oneCore, 7*time.Second
+		slow.cfg.HeedsStrain, slow.cfg.OneCore, slow.jobTime = c.heeds, c.oneCore, 7*time.Second
 		returned := s.nodes[11]
 		s.seed([]*node{returned}, 200_000, false)
 		s.AwaitThat("the run has come", 5*time.Second, func() bool { return slow.in.unpacker.running })
