@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Status:** in use in format 11. It has run on 15 real nodes, and not on 600.
+**Status:** in use in format 11, up to 64 writers. It has run on 15 real nodes. **[On 600 it lost](961-where-a-stayers-core-went.md):** the search tripled a rebuild, and did not add the third that is measured here.
 
 **Summary:** a node on the parent takes from its own overlay the values that it already holds. A homecoming's candidate then costs it 32 MB in place of 42, and an ordinary epoch of `scatter` 10 in place of 22. That adds about a third to its rebuild, so a node whose core is the limit does without.
 

@@ -40,13 +40,13 @@ func tailFor(p transfer.Piece, tail snapshot.Tail) snapshot.Tail {
 
 // seekTail takes the tail as soon as the last of it has come.
 func (f *fetch) seekTail(now time.Time) {
-	if f.tail == nil && f.phase == Fetching && f.r.cfg.Tail != nil && !now.Before(f.lookAt) {
+	if f.tail == nil && f.phase == Fetching && f.r.cfg.Tail != nil && len(f.manifest.Cut) <= maxTailWriters && !now.Before(f.lookAt) {
 		f.lookAt, f.missed = now.Add(seekEvery), map[int]bool{}
 		f.tail, f.letGo = f.r.cfg.Tail(f.manifest)
 	}
 }
 
-// form is for [transfer.Set.Form]. To search the tail adds a third to the work of a rebuild,
+// form is for [transfer.Set.Form]. To search the tail adds a third or more to the work of a rebuild,
 // so a node whose processor is slower than its links takes full pieces.
 func (f *fetch) form(p transfer.Piece) uint64 {
 	isUseful := f.tail != nil && len(f.missed) <= missesForgiven+f.hits/hitsPerMiss && f.backlog() < lead/2

@@ -56,6 +56,21 @@ func TestDepotsWithAndWithoutTheTailServeOneAnother(t *testing.T) {
 	}
 }
 
+func TestAnEpochOfManyWritersIsFetchedWithoutTheTail(t *testing.T) {
+	for writers, wantsSearch := range map[int]bool{maxTailWriters: true, maxTailWriters + 1: false} {
+		h := newHistory(shape{ranges: 60, docsPerRange: 200, valueBytes: 21, changeEvery: 1, idleWriters: writers - 1}, 2)
+		w := newWorld(t, h, simnet.Config{Path: slow})
+		w.holder(2)
+		d := w.add(1)
+		d.giveTail("z")
+		d.get(2)
+		w.await(2, d)
+		if got, net := d.Stats().FetchedBytes, w.netBytes(1, 2); (got < net/2) != wantsSearch {
+			t.Errorf("with %d writers it fetched %d bytes, for a net change of %d", writers, got, net)
+		}
+	}
+}
+
 func TestATailThatFailsCostsLittleAndNobodyIsBlamed(t *testing.T) {
 	w := newWorld(t, shortValues(), simnet.Config{Path: slow})
 	w.holder(2)
