@@ -385,6 +385,7 @@ Some numbers were never used.
 | 930 | [Homecomings, saved verdicts and resumed transfers, from outside](930-homecomings-and-resumption-from-outside.md) |
 | 940 | [Files, ships and the fleet, tested from outside](940-files-ships-and-the-fleet-from-outside.md) |
 | 960 | [Why 43 depots found too few of their dropped values](960-why-43-depots-found-too-few-dropped-values.md) |
+| 961 | [Where a stayer's core went](961-where-a-stayers-core-went.md) |
 
 ## Bugs that are fixed
 
