@@ -381,6 +381,7 @@ Some numbers were never used.
 | 884 | [A benchmark of a fleet](884-a-benchmark-of-a-fleet.md) |
 | 890 | [The fleet, from the shore](890-the-fleet-from-the-shore.md) |
 | 900 | [Files](900-files.md) |
+| 910 | [The return on 600 and 1,000 nodes](910-the-return-on-600-and-1000-nodes.md) |
 | 920 | [What the next redraw showed](920-what-the-next-redraw-showed.md) |
 | 930 | [Homecomings, saved verdicts and resumed transfers, from outside](930-homecomings-and-resumption-from-outside.md) |
 | 940 | [Files, ships and the fleet, tested from outside](940-files-ships-and-the-fleet-from-outside.md) |
