@@ -2,10 +2,10 @@
 
 2027-01-10
 
-**Status:** in use once a swarm is in format 11. It has not been run on 600 nodes. The final design has been timed only on a loaded machine.
+**Status:** in use once a swarm is in format 11. [Journal 910](910-the-return-on-600-and-1000-nodes.md) has its run on 600 nodes, and [journal 950](950-old-against-new-on-one-machine.md) times the final design among 36.
 
 **Summary:** the join now goes by each shard's first answer, and the hash is proposed once a second folder agrees and four disks have what was dropped. Three depots fold a shard at first, so shards are smaller, and a fourth follows.
-Among 36 depots the join came 6.3 s after the call, where it had come after 9.1. **Our first design made the whole return slower,** since it sent the fourth disk the dropped values.
+Among 36 depots the join comes 7.6 s after the call, where it came after 8.5, and the return takes 19.1 s, where it took 20.5. With hubs it gains nothing. **Our first design made the whole return slower,** since it sent the fourth disk the dropped values.
 
 ## The problem
 

@@ -35,6 +35,7 @@ These are 51 whole replicas of the real size on a tenth of the links, with 7 s c
 The last row also has the carrying of a depot's own backlog, which we did not time by itself, and other work of the same day. We found the rivals by listing the last runs to arrive: some had been begun at 11 s, from one source, and ended at 19.
 
 On 18 real nodes, returners carried 130 to 430 kB each, and the audits were clean with and without kills. That machine was saturated, so its times say nothing.
+[On 30 real nodes](950-old-against-new-on-one-machine.md#freight) the return was no more than level with `507aa630`, and returners showed their epoch about 2 s later.
 
 ## What stands in the way
 

@@ -385,6 +385,7 @@ Some numbers were never used.
 | 920 | [What the next redraw showed](920-what-the-next-redraw-showed.md) |
 | 930 | [Homecomings, saved verdicts and resumed transfers, from outside](930-homecomings-and-resumption-from-outside.md) |
 | 940 | [Files, ships and the fleet, tested from outside](940-files-ships-and-the-fleet-from-outside.md) |
+| 950 | [Old against new, on one machine](950-old-against-new-on-one-machine.md) |
 | 960 | [Why 43 depots found too few of their dropped values](960-why-43-depots-found-too-few-dropped-values.md) |
 | 961 | [Where a stayer's core went](961-where-a-stayers-core-went.md) |
 
