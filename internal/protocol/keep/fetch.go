@@ -72,7 +72,7 @@ func (k *Keep) startFetch(e *entry, source string) error {
 	if e.writer != nil {
 		f.asked, f.written, f.isOpen = e.writer.Size(), e.writer.Size(), true
 	}
-	e.fetch, e.isLost = f, false
+	e.fetch = f
 	// The shortest goes first, so that a film holds up no photo.
 	at, _ := slices.BinarySearchFunc(p.fetches, e.Size, func(other *fetch, size int64) int { return count(other.Size-other.asked > size)*2 - 1 })
 	p.fetches = slices.Insert(p.fetches, at, f)
@@ -199,7 +199,7 @@ func (k *Keep) work(f *fetch) {
 func (k *Keep) noteOutcome(f *fetch, err error, as blob.Form) error {
 	switch {
 	case err == nil:
-		f.spoilt, k.cacheGrew = nil, k.cacheGrew || as == blob.Cached
+		f.spoilt, f.isLost, k.cacheGrew = nil, false, k.cacheGrew || as == blob.Cached
 		k.stats.Fetched++
 	case !errors.Is(err, blob.ErrMismatch):
 		f.failure, f.failingUntil, k.cacheGrew = err, k.host.Now().Add(downFor), true

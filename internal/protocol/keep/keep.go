@@ -114,7 +114,8 @@ type entry struct {
 	isNew      bool
 	// safeAt is the number of the last audit in which enough keepers have had it, or zero if they since have not.
 	safeAt int
-	// isLost says that every site that could have it has said that it does not.
+	// isLost says that every site that could have it has said that it does not. Damaged copies are tried again
+	// and again, so a fetch clears it only by succeeding.
 	isLost bool
 	// spoilt is the sites whose copies have failed this node since it last ran out of sources.
 	spoilt []string

@@ -303,7 +303,7 @@ func (k *Keep) endRound(r *round) {
 func (k *Keep) conclude(why purpose, t *tally) bool {
 	e, now := t.entry, k.host.Now()
 	if why != toShare {
-		e.isLost, e.spoilt = !t.isInDoubt, nil
+		e.isLost, e.spoilt = !t.isInDoubt || e.isLost && t.hasSource, nil
 		if why == toRead {
 			k.noteFailure(e, t)
 		}

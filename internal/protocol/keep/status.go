@@ -226,7 +226,9 @@ func (k *Keep) Stats() Stats {
 	for _, p := range k.peers {
 		s.Fetching += len(p.fetches)
 		for _, f := range p.fetches {
-			s.Awaited += count(f.keeps)
+			if f.keeps {
+				s.noteAwaited(f.entry)
+			}
 		}
 	}
 	for _, g := range k.groups {
@@ -261,8 +263,12 @@ func (k *Keep) countIn(s *Stats, e *entry, why purpose, now time.Time) {
 			s.Short, s.ShortExample = s.Short+1, e.Name
 		}
 	case why == toMend && !k.holds(e):
-		if s.Awaited++; e.isLost {
-			s.Lost, s.LostExample = s.Lost+1, e.Name
-		}
+		s.noteAwaited(e)
+	}
+}
+
+func (s *Stats) noteAwaited(e *entry) {
+	if s.Awaited++; e.isLost {
+		s.Lost, s.LostExample = s.Lost+1, e.Name
 	}
 }

@@ -227,18 +227,27 @@ func TestAnAlarmNamesNoFileToATokenForOtherKeys(t *testing.T) {
 	ada := "Authorization: Bearer " + c.do("POST /v1/tokens", `{"name":"ada","role":"read","prefixes":["ada/"]}`).is(200).field("secret")
 	all := "Authorization: Bearer " + c.do("POST /v1/tokens", `{"name":"all","role":"read"}`).is(200).field("secret")
 	c.restartWith(httpapi.Options{Tokens: token.NoFile()})
-	// A search that began before the damage was found can lower the alarm once more, so both tokens ask each time.
-	nodetest.Eventually(t, "both are told of a lost file, and one of its key", func() bool {
-		if err := os.RemoveAll(filepath.Join(c.DataDir(), "files")); err != nil {
-			t.Fatal(err)
+	var status string
+	nodetest.Eventually(t, "the file is lost", func() bool {
+		if !strings.Contains(status, string(api.AlarmDamageFound)) { // after that, the node needs the folder to try to mend it
+			copies, _ := filepath.Glob(filepath.Join(c.DataDir(), "files", "*")) // the pattern is valid
+			for _, name := range copies {
+				if err := os.RemoveAll(name); err != nil {
+					t.Fatal(err)
+				}
+			}
 		}
 		c.do("GET /v1/files/pay/1?wait=0s", "", all)
-		status := c.do("GET /v1/status", "", ada).body
-		if strings.Contains(status, "pay/1") {
-			t.Fatalf("a token for other keys is told %s", gjson.Get(status, "alarms"))
-		}
-		return strings.Contains(status, string(api.AlarmFilesLost)) && strings.Contains(c.do("GET /v1/status", "", all).is(200).body, "pay/1")
+		status = c.do("GET /v1/status", "", ada).body
+		return strings.Contains(status, string(api.AlarmFilesLost))
 	})
+	if strings.Contains(status, "pay/1") {
+		t.Errorf("a token for other keys is told %s", gjson.Get(status, "alarms"))
+	}
+	for range 20 { // each read tries the damaged copy again, and the alarm must stay up meanwhile
+		c.do("GET /v1/files/pay/1?wait=0s", "", all)
+		c.do("GET /v1/status", "", all).is(200, "pay/1")
+	}
 }
 
 func TestATokensPrefixesBindFiles(t *testing.T) {
