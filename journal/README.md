@@ -1180,6 +1180,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A removed depot that returns under a new name does not get its superseded values back](bugs/renamed-depot-does-not-inherit-its-superseded-list.md) |
 | 3 | wrong answer | [After a removed depot returns under a new name, superseded values that it discards or writes over stay listed under its old name](bugs/renamed-depots-settled-values-stay-listed.md) |
 | 3 | wrong answer | [A renewal brings back the fields of a creation that a fast clock had cleared away](bugs/renewal-shows-a-value-that-a-fast-clock-had-cleared.md) |
+| 3 | wrong answer | [A repeat of a conditional write gets 412 while the disk is failing, and the first attempt then takes effect](bugs/repeat-of-a-write-in-doubt-is-refused-and-then-takes-effect.md) |
 | 3 | wrong answer | [A node that is stopped during a checkpoint, after damage to its overlay, says that writes may be lost though none is](bugs/restart-during-a-repair-raises-a-false-alarm-of-lost-writes.md) |
 | 3 | wrong answer | [A depot that restarts as most clocks are put forward reads an absent depot's live hold as absent, and gives it to another](bugs/restarted-depot-gives-away-a-live-hold-after-the-clocks-leap.md) |
 | 3 | wrong answer | [Restoring any depot lists a closed depot's settled values again, if that list took a new edition after the backup](bugs/restore-elsewhere-revives-a-closed-depots-settled-values.md) |
