@@ -32,6 +32,9 @@ const (
 	AlarmListUncopied   AlarmCode = "list_uncopied"
 	AlarmListAgeing     AlarmCode = "list_ageing"
 
+	AlarmFilesShort AlarmCode = "files_short"
+	AlarmFilesLost  AlarmCode = "files_lost"
+
 	AlarmLagging           AlarmCode = "lagging"
 	AlarmWritesNotLeaving  AlarmCode = "writes_not_leaving"
 	AlarmPeerWritesLate    AlarmCode = "peer_writes_late"
@@ -74,7 +77,7 @@ func AlarmCodes() []AlarmCode {
 		AlarmJoinBlocked, AlarmJoinedWithoutMajority, AlarmSoleVoterAlone, AlarmCopyUnconfirmed, AlarmTicketUnmatched,
 		AlarmRemoved, AlarmCertificateRevoked, AlarmAPICertificate, AlarmDuplicateName, AlarmOtherSwarm, AlarmOtherProtocol, AlarmUpgradeNeeded,
 		AlarmClockWrong, AlarmDocumentOversized, AlarmDocumentLittered, AlarmHomeClosed, AlarmForeignWrite,
-		AlarmBudgetSpent, AlarmUpstreamRefuses, AlarmListAgeing,
+		AlarmBudgetSpent, AlarmUpstreamRefuses, AlarmListAgeing, AlarmFilesShort, AlarmFilesLost,
 	}
 }
 
@@ -97,4 +100,12 @@ func (s *Status) Raise(alarms ...Alarm) {
 			s.Alarms, s.AlarmCodes = append(s.Alarms, a.Text), append(s.AlarmCodes, a.Code)
 		}
 	}
+}
+
+// Known is the code itself, or [AlarmOther] if it is a later release's.
+func (c AlarmCode) Known() AlarmCode {
+	if slices.Contains(AlarmCodes(), c) {
+		return c
+	}
+	return AlarmOther
 }

@@ -101,6 +101,8 @@ type Error struct {
 	Rule  string `json:"rule,omitempty"`
 	Key   string `json:"key,omitempty"`
 	Field string `json:"field,omitempty"`
+	// NothingWritten says so of an upload, even if the status is 500 or more.
+	NothingWritten bool `json:"nothing_written,omitempty"`
 }
 
 // Errorf returns a problem with the given code and detail.

@@ -56,7 +56,7 @@ type Leaf struct {
 	AgeSeconds    *float64    `json:"age_seconds,omitempty"`
 	AlarmCodes    []AlarmCode `json:"alarm_codes,omitempty"`
 	Share
-	// SentBytes counts the updates that it has been sent on this link.
+	// SentBytes counts what it has been sent on this link, without packets' headers.
 	SentBytes int64 `json:"sent_bytes,omitempty"`
 }
 

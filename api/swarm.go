@@ -19,7 +19,8 @@ type Status struct {
 	Neighbours []Neighbour `json:"peers"`
 	// Reachable says that a peer has dialled this node since it started, which makes
 	// it a hub. Otherwise it is taken to be behind NAT, and only dials out.
-	Reachable bool `json:"reachable"`
+	Reachable bool        `json:"reachable"`
+	Files     *FileStatus `json:"files,omitempty"`
 	// Clock is a cheap fingerprint of the changes held, for polling.
 	Clock string `json:"clock"`
 	// Applied is the clock in full: the last change held, by writer. It is
@@ -73,6 +74,8 @@ type Unshared struct {
 	// Lists names the depots whose superseded values this node has, or should have,
 	// and that are not known to be on two disks that are in touch.
 	Lists []string `json:"lists,omitempty"`
+	// Files counts those that this node holds, and that two keepers in touch are not known to have.
+	Files int `json:"files,omitempty"`
 	// Alone says that the swarm has no other depot, so that nothing can be shared.
 	Alone bool `json:"alone,omitempty"`
 	// Confirmed is set only on request. Other depots have just said that their disks have all that this one had when it was asked.

@@ -126,6 +126,8 @@ type request struct {
 	path   string // escaped, with any query
 	header http.Header
 	body   []byte
+	// stream, if set, gives each attempt a body in place of that, and its size or -1.
+	stream func() (io.Reader, int64)
 	// patience is how long the node may take to begin its answer. Zero is for ever.
 	patience time.Duration
 	earlier  *doubt // nil unless it is a write
@@ -187,9 +189,22 @@ func callOnce[T any](ctx context.Context, c *Client, req request) (answer T, err
 
 // open sends a request once, and returns the body of a successful answer.
 func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
+	resp, err := c.exchange(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	return resp.Body, nil
+}
+
+// exchange is [Client.open], and returns all of the answer.
+func (c *Client) exchange(ctx context.Context, req request) (*http.Response, error) {
 	r, err := http.NewRequestWithContext(ctx, req.method, c.base+req.path, bytes.NewReader(req.body))
 	if err != nil {
 		return nil, fmt.Errorf("make a request to %s: %w", c.base, err)
+	}
+	if req.stream != nil {
+		body, size := req.stream()
+		r.Body, r.ContentLength, r.GetBody = io.NopCloser(body), size, nil
 	}
 	if req.header != nil {
 		r.Header = req.header.Clone()
@@ -219,8 +234,8 @@ func (c *Client) open(ctx context.Context, req request) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
-	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusAccepted {
-		return resp.Body, nil
+	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusAccepted || resp.StatusCode == http.StatusPartialContent && req.header["Range"] != nil {
+		return resp, nil
 	}
 	defer resp.Body.Close()
 	if to, err := resp.Location(); err == nil && resp.StatusCode < http.StatusBadRequest {

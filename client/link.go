@@ -66,7 +66,7 @@ func endIfSilent(r *http.Request, patience time.Duration) (*http.Request, *silen
 		return r, s
 	}
 	s.timer.Reset(patience)
-	if r.ContentLength > longUpload {
+	if r.ContentLength > longUpload || r.ContentLength < 0 {
 		r.Body = upload{r.Body, func() { s.reads.Add(1); s.timer.Reset(patience) }}
 	}
 	return r, s

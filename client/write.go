@@ -113,6 +113,12 @@ func (c *Client) writeJSON(ctx context.Context, method, path string, value any, 
 }
 
 func (c *Client) write(ctx context.Context, method, path string, body []byte, opts []WriteOption) (api.Receipt, error) {
+	req := newWrite(method, path, opts)
+	req.body = body
+	return send[api.Receipt](ctx, c, req)
+}
+
+func newWrite(method, path string, opts []WriteOption) request {
 	o := writeOptions{header: http.Header{}, query: url.Values{}}
 	for _, opt := range opts {
 		opt(&o)
@@ -120,25 +126,28 @@ func (c *Client) write(ctx context.Context, method, path string, body []byte, op
 	if len(o.query) > 0 {
 		path += "?" + o.query.Encode()
 	}
-	req := request{method: method, path: path, header: o.header, body: body}
-	if c.retryFor == 0 || o.header[api.HeaderIdempotencyKey] != nil {
-		return call[api.Receipt](ctx, c, req)
+	return request{method: method, path: path, header: o.header}
+}
+
+func send[T any](ctx context.Context, c *Client, write request) (T, error) {
+	if c.retryFor == 0 || write.header[api.HeaderIdempotencyKey] != nil {
+		return call[T](ctx, c, write)
 	}
-	return c.writeWithNewKey(ctx, req)
+	return writeWithNewKey[T](ctx, c, write)
 }
 
 // writeWithNewKey makes up a key, so that the write can be retried. A node that has lost
 // some keys refuses all that it does not know. A write that was refused so the first time
 // that it was sent cannot have taken effect, and gets one more try without a key.
-func (c *Client) writeWithNewKey(ctx context.Context, req request) (api.Receipt, error) {
+func writeWithNewKey[T any](ctx context.Context, c *Client, req request) (T, error) {
 	var sent atomic.Int32
 	req.header.Set(api.HeaderIdempotencyKey, rand.Text())
-	receipt, err := call[api.Receipt](countSendings(ctx, &sent), c, req)
+	receipt, err := call[T](countSendings(ctx, &sent), c, req)
 	if api.CodeOf(err) != api.CodeKeysLost || sent.Load() != 1 {
 		return receipt, err
 	}
 	req.header.Del(api.HeaderIdempotencyKey)
 	once := *c
 	once.retryFor = 0
-	return call[api.Receipt](ctx, &once, req)
+	return call[T](ctx, &once, req)
 }

@@ -1,6 +1,6 @@
 # Keeping every cut
 
-**Status:** decided. The past cuts still grow without bound.
+**Status:** every cut is still kept, but [old ones have left the manifest](880-sealing-old-cuts.md).
 
 **Summary:** the [past cuts](190-short-sums.md) grow by 16 MB a year with 600 busy writers. We meant to thin them, and found no way that is exact for a depot which has been away for any length of time. So they stay, and we took them off the paths that run often.
 

@@ -1,6 +1,6 @@
 # Long outages, and links that are shared
 
-**Status:** in use. A restart still repeats more than one window.
+**Status:** in use. [Journal 870](870-nothing-begins-again.md) goes on to restarts and epochs.
 
 **Summary:** both ends of a run or a parcel keep it through any outage. A leaf's window shrinks only when a probe shows that the queue is its own. `--downlink` paces requests.
 

@@ -355,9 +355,39 @@ Some numbers were never used.
 | 781 | [A client for Python](781-a-python-client.md) |
 | 782 | [How long a watcher rests](782-how-long-a-watcher-rests.md) |
 | 790 | [Shared keys and claims on 600 nodes](790-shared-keys-and-claims-on-600-nodes.md) |
+| 860 | [Waiting less for memory in the judge](860-waiting-less-for-memory.md) |
+| 861 | [Saving the verdicts, for a fold and a restart](861-saving-the-verdicts.md) |
+| 870 | [Nothing begins again](870-nothing-begins-again.md) |
+| 871 | [An opening](871-an-opening.md) |
+| 872 | [Finding the rate, and sounding a path](872-finding-the-rate.md) |
+| 873 | [The comparison again, and what round trips rule out](873-the-comparison-again.md) |
 | 800 | [Playing locks, leases, queues and bookings against real nodes](800-playing-locks.md) |
 | 810 | [Testing slow folds, the new coder and the log's end from outside](810-testing-folds-and-the-coder-from-outside.md) |
 | 820 | [What a redraw of 9,600 histories showed](820-what-a-redraw-showed.md) |
+| 830 | [Why the parent's difference doubled](830-why-the-parents-difference-doubled.md) |
+| 831 | [Differences that use the tail](831-differences-that-use-the-tail.md) |
+| 832 | [What a fetch costs a core, and what is left in the coder](832-what-a-fetch-costs-a-core.md) |
+| 840 | [A candidate that spreads while it is confirmed](840-a-candidate-that-spreads-early.md) |
+| 841 | [Absentees, announced hashes and the last tenth](841-absentees-and-announced-hashes.md) |
+| 842 | [Fifty megabytes of lists](842-fifty-megabytes-of-lists.md) |
+| 843 | [Sharing out a slow fold](843-sharing-out-a-slow-fold.md) |
+| 850 | [Pins that emptied the tail](850-pins-that-emptied-the-tail.md) |
+| 851 | [Catching up comes first](851-catching-up-comes-first.md) |
+| 852 | [Carrying runs before the swap](852-carrying-runs.md) |
+| 880 | [Sealing old cuts, and holding the index once](880-sealing-old-cuts.md) |
+| 881 | [A partial leaf knows few writers](881-a-leaf-knows-few-writers.md) |
+| 882 | [What an absent site may need](882-what-an-absent-site-may-need.md) |
+| 883 | [Bulk loads, and bytes that a leaf has already](883-bulk-loads-and-leaves.md) |
+| 884 | [A benchmark of a fleet](884-a-benchmark-of-a-fleet.md) |
+| 890 | [The fleet, from the shore](890-the-fleet-from-the-shore.md) |
+| 900 | [Files](900-files.md) |
+| 910 | [The return on 600 and 1,000 nodes](910-the-return-on-600-and-1000-nodes.md) |
+| 920 | [What the next redraw showed](920-what-the-next-redraw-showed.md) |
+| 930 | [Homecomings, saved verdicts and resumed transfers, from outside](930-homecomings-and-resumption-from-outside.md) |
+| 940 | [Files, ships and the fleet, tested from outside](940-files-ships-and-the-fleet-from-outside.md) |
+| 950 | [Old against new, on one machine](950-old-against-new-on-one-machine.md) |
+| 960 | [Why 43 depots found too few of their dropped values](960-why-43-depots-found-too-few-dropped-values.md) |
+| 961 | [Where a stayer's core went](961-where-a-stayers-core-went.md) |
 
 ## Bugs that are fixed
 
@@ -1150,6 +1180,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [A removed depot that returns under a new name does not get its superseded values back](bugs/renamed-depot-does-not-inherit-its-superseded-list.md) |
 | 3 | wrong answer | [After a removed depot returns under a new name, superseded values that it discards or writes over stay listed under its old name](bugs/renamed-depots-settled-values-stay-listed.md) |
 | 3 | wrong answer | [A renewal brings back the fields of a creation that a fast clock had cleared away](bugs/renewal-shows-a-value-that-a-fast-clock-had-cleared.md) |
+| 3 | wrong answer | [A repeat of a conditional write gets 412 while the disk is failing, and the first attempt then takes effect](bugs/repeat-of-a-write-in-doubt-is-refused-and-then-takes-effect.md) |
 | 3 | wrong answer | [A node that is stopped during a checkpoint, after damage to its overlay, says that writes may be lost though none is](bugs/restart-during-a-repair-raises-a-false-alarm-of-lost-writes.md) |
 | 3 | wrong answer | [A depot that restarts as most clocks are put forward reads an absent depot's live hold as absent, and gives it to another](bugs/restarted-depot-gives-away-a-live-hold-after-the-clocks-leap.md) |
 | 3 | wrong answer | [Restoring any depot lists a closed depot's settled values again, if that list took a new edition after the backup](bugs/restore-elsewhere-revives-a-closed-depots-settled-values.md) |
@@ -1158,6 +1189,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | wrong answer | [After a depot has been renamed, another that is restored from a backup lists its settled values under the old name](bugs/restored-keeper-lists-a-renamed-depots-settled-values.md) |
 | 3 | wrong answer | [A ship that has only ever read, and is restored from the backup of a depot that has since been closed, lists that one's superseded values as its own](bugs/restored-ship-that-only-reads-takes-over-a-closed-depots-values.md) |
 | 3 | wrong answer | [A retry by filter of superseded values brought an expired hold back with no deadline](bugs/restored-superseded-value-makes-an-expired-hold-permanent.md) |
+| 3 | wrong answer | [A retried value outlasts a delete of its original, if the deleter held the retry but had not heard that the original had lost](bugs/retried-value-outlasts-the-delete-of-its-original.md) |
 | 3 | wrong answer | [A second retry shows a value that a client had replaced, if its depot had retried another for that field and deleted it on a condition](bugs/retry-after-a-conditional-delete-keeps-a-replaced-twin.md) |
 | 3 | wrong answer | [A retry by filter brings back a member of an object that a lost batch had removed](bugs/retry-by-filter-brings-back-a-member-of-a-removed-object.md) |
 | 3 | wrong answer | [A retry by filter brings back a removed object, empty, after a clock is mended](bugs/retry-by-filter-brings-back-a-removed-object-empty-after-a-clock-is-mended.md) |
@@ -1203,12 +1235,14 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | security | [A value that was discarded could stay in a file at its own depot until that list next changed](bugs/settled-value-stays-on-its-owners-disk.md) |
 | 3 | security | [A write that waited behind a slow batch was made long after its token was revoked](bugs/waiting-write-outlives-its-revoked-token.md) |
 | 3 | crash or hang | [At a depot that was cut off, `WAIT`s whose clients had gone shut every Redis client out](bugs/abandoned-waits-shut-redis-clients-out.md) |
+| 3 | crash or hang | [A backlog never crosses a link that keeps failing for over a minute](bugs/backlog-never-crosses-a-link-with-outages-of-over-a-minute.md) |
 | 3 | crash or hang | [In a burst of large batches, requests wait over 30 s with no answer and no refusal](bugs/burst-of-batches-waits-over-30-s-unanswered.md) |
 | 3 | crash or hang | [A request to compact was never answered at a depot that was cut off between a decision and its snapshot](bugs/compact-hangs-at-a-depot-cut-off-in-mid-rollout.md) |
 | 3 | crash or hang | [Two removals at different depots, each allowed by itself, could leave a swarm that could not compact](bugs/concurrent-removals-end-compaction.md) |
 | 3 | crash or hang | [A removal that was cut short unseated a sound voter, so the loss of one depot in three ended compaction](bugs/cut-short-removal-unseats-a-sound-voter.md) |
 | 3 | crash or hang | [A damaged depot can stay stale for over a minute while another is away, though it has all that its neighbours have](bugs/damaged-depot-stays-stale-while-another-is-away.md) |
 | 3 | crash or hang | [The epoch after the delete of a deep, retried document takes every depot far past its memory](bugs/deleting-a-deep-retried-document-makes-every-depot-need-over-a-gigabyte.md) |
+| 3 | crash or hang | [A depot that is killed every few seconds while it fetches an epoch does not hand in its backlog](bugs/depot-that-keeps-restarting-never-hands-in-its-backlog.md) |
 | 3 | crash or hang | [An epoch can end a suspension that has just been made, so that one restart stops compaction until the absent return](bugs/epoch-ends-a-new-suspension.md) |
 | 3 | crash or hang | [On a disk that has turned read-only, a large change feed never catches up](bugs/failing-disk-keeps-a-large-feed-from-catching-up.md) |
 | 3 | crash or hang | [The fork runbook leaves the forked side's depots `joining`, if it has several](bugs/fork-runbook-rejoins-the-forked-side.md) |
@@ -1223,6 +1257,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [While a hub waited for one depot's backlog, all its depots were stale and the timer made no epoch](bugs/one-backlog-at-a-hub-stops-compaction.md) |
 | 3 | crash or hang | [Several `status --wait` at one depot can keep each other from returning](bugs/overlapping-status-waits-starve-each-other.md) |
 | 3 | crash or hang | [Once one document's record passed 256 MiB, no empty disk could join](bugs/oversized-document-stops-every-join.md) |
+| 3 | crash or hang | [Partial leaves that return to a bulk load exhaust their hub's memory](bugs/partial-leaves-that-return-to-a-bulk-load-exhaust-their-hubs-memory.md) |
 | 3 | crash or hang | [One passing error kept the change feeds out of use until the disk took writes again](bugs/passing-error-stops-feeds-until-the-disk-takes-writes.md) |
 | 3 | crash or hang | [A long Redis command was parsed again from its start after every read](bugs/redis-command-is-parsed-again-at-each-read.md) |
 | 3 | crash or hang | [A Redis client could have a length that never ends searched again after every byte](bugs/redis-length-is-searched-again-at-each-read.md) |
@@ -1230,6 +1265,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | crash or hang | [With one voter removed and its replacement away, a majority of the voters called itself offline](bugs/removed-voter-and-lost-newcomer-leave-a-majority-stale.md) |
 | 3 | crash or hang | [Restarted voters kept proposing a snapshot that no longer existed, and compaction stood still for many minutes](bugs/restarted-voters-keep-a-dead-candidate-alive.md) |
 | 3 | crash or hang | [A depot that fetches a backlog in many small runs takes all from one neighbour, and so can miss the minute](bugs/return-waits-40-s-before-its-homecoming.md) |
+| 3 | crash or hang | [One short outage leaves a depot stale for good, on a link that is two thirds full](bugs/short-outage-leaves-a-depot-stale-for-good-on-a-link-that-is-two-thirds-full.md) |
 | 3 | crash or hang | [A newcomer that has already gone silent gets a seat, so that one more lost voter stops compaction](bugs/silent-newcomer-gets-a-seat.md) |
 | 3 | crash or hang | [After reading everything again, the sink stopped at a row that a foreign key held](bugs/sink-stops-at-a-foreign-key-after-reading-everything-again.md) |
 | 3 | crash or hang | [A delete stops the sink, if another sink's table refers to it from a schema that it may not use](bugs/sink-stops-at-a-schema-that-it-may-not-use.md) |
@@ -1288,6 +1324,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [An export that has one document which a merge took past 1 MiB is refused by both imports](bugs/export-with-a-merged-document-cannot-be-imported.md) |
 | 3 | broken promise | [A depot that once failed to store a proposed epoch kept its neighbour stale for good](bugs/failed-fetch-of-a-proposal-leaves-a-depot-stuck.md) |
 | 3 | broken promise | [A batch stands in part, if its document is written again after a deadline that then falls](bugs/fallen-deadlines-successor-tears-a-batch.md) |
+| 3 | broken promise | [A fetch triples the round trips of a site's other applications, whatever `--downlink` says](bugs/fetch-triples-other-applications-round-trips-whatever-downlink-says.md) |
 | 3 | broken promise | [A compaction adds values to an expired document's quarantine entries, or takes some off](bugs/fold-changes-what-an-expired-document-lists.md) |
 | 3 | broken promise | [A compaction can add an empty entry to the quarantine of a document that has expired](bugs/fold-lists-a-copied-deadline-as-an-empty-entry.md) |
 | 3 | broken promise | [A compaction listed increments that a removal had taken, in a document that a claim had taken over](bugs/fold-lists-increments-that-a-replaced-removal-took.md) |
@@ -1311,10 +1348,12 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A batch with a condition stands in part, if another depot had found its document expired as part of a merged one](bugs/late-clearing-tears-a-batch-on-a-merged-document.md) |
 | 3 | broken promise | [A zone's late grants that increment one field and remove another are listed, but every retry of the entry gets 409](bugs/late-increment-beside-a-removal-cannot-be-retried.md) |
 | 3 | broken promise | [If a depot's certificate is revoked before its new one is in place, its leaves keep the alarm `upstream_refuses` after it is renewed and current again](bugs/leaf-calls-its-upstream-revoked-after-a-late-renewal.md) |
+| 3 | broken promise | [A leaf falls minutes behind beside one other download](bugs/leaf-falls-minutes-behind-beside-one-other-download.md) |
 | 3 | broken promise | [After a refound, a leaf whose monthly budget is spent sends none of its writes, and its alarms say that they still leave and that the ticket may be wrong](bugs/leaf-with-a-spent-budget-sends-nothing-after-a-refound.md) |
 | 3 | broken promise | [At a leaf, a page says that it is stale while each of its documents says that it is fresh](bugs/leafs-page-says-stale-while-its-documents-say-fresh.md) |
 | 3 | broken promise | [`/v1/members/NAME/writes` answers 404 for a leaf](bugs/leafs-writes-cannot-be-listed.md) |
 | 3 | broken promise | [Two disks of seven leave a list of superseded values refused as lost, and its depot stale, though no value is lost](bugs/list-is-refused-as-lost-though-no-value-is.md) |
+| 3 | broken promise | [Writes that both files of the log have lost raise no alarm, if both `ends` files are deleted too](bugs/log-that-goes-back-raises-no-alarm-once-its-ends-are-deleted.md) |
 | 3 | broken promise | [A one-depot swarm whose folder was once copied closes its zone at every restart](bugs/lone-home-on-a-copy-closes-at-every-restart.md) |
 | 3 | broken promise | [A batch stands in part, if another depot deletes its document in a batch that loses, and creates it again with a shorter `ttl`](bugs/lost-delete-lets-a-new-deadline-tear-a-batch.md) |
 | 3 | broken promise | [A conditional batch stands in part if it raced a delete that damage has destroyed](bugs/lost-delete-tears-a-provisional-batch.md) |
@@ -1330,6 +1369,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A partial leaf answers `repairing` for its own edit, and for scans, if the document's creation died with its upstream](bugs/partial-leaf-refuses-its-edit-of-a-dead-upstreams-document.md) |
 | 3 | broken promise | [A partial leaf answers 422 or 504 when the idempotency key of a refused claim is used again](bugs/partial-leaf-remembers-the-key-of-a-refused-claim.md) |
 | 3 | broken promise | [A read error that passes, as a home starts, deletes its sound permit. Its zones stay closed, and cannot be opened while it is cut off](bugs/passing-read-error-closes-a-cut-off-homes-zones.md) |
+| 3 | broken promise | [Every manifest keeps every past cut, so it grows without bound](bugs/past-cuts-grow-without-bound.md) |
 | 3 | broken promise | [Once the route to a depot had grown longer, superseded values went to it at 4 KiB a round trip until a restart](bugs/pieces-stay-small-on-a-longer-route.md) |
 | 3 | broken promise | [A plain delete or deadline changes a provisional verdict at its own depot, so that the same write may be quarantined at once](bugs/plain-write-reopens-a-trial-and-loses-at-once.md) |
 | 3 | broken promise | [A rebuttal waited for any slow batch, and so could come too late to defend a hold](bugs/rebuttal-waits-for-a-slow-write.md) |
@@ -1352,7 +1392,9 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [A depot went on saying that its certificate was revoked, after it had been renewed](bugs/revoked-alarm-outlasts-the-renewal.md) |
 | 3 | broken promise | [A depot with a right clock can have its expired documents quarantined, though they raced nothing](bugs/right-clock-is-doubted-and-expired-values-are-listed.md) |
 | 3 | broken promise | [On slow links, rival ballots and two epochs in a row can keep a depot stale past the minute](bugs/rival-ballots-after-a-heal-outlast-the-minute.md) |
+| 3 | broken promise | [A depot with many undecided claims took no runs for over a minute, while the epoch that it had folded lacked a quorum](bugs/runs-wait-for-an-epoch-that-has-no-quorum.md) |
 | 3 | broken promise | [A depot that keeps retrying an unreadable table can take over a minute to hand over its writes](bugs/salvage-retries-hold-up-a-damaged-depots-writes.md) |
+| 3 | broken promise | [A site's second depot fetches by satellite what the first has](bugs/second-depot-of-a-site-fetches-by-satellite-what-is-next-door.md) |
 | 3 | broken promise | [The runbook for a lost majority left a survivor unable to start, if its third step was run twice](bugs/second-follow-line-stops-a-survivor.md) |
 | 3 | broken promise | [A write that was due is listed as expired if its depot writes again in sight of a shorter deadline](bugs/second-write-gets-a-due-write-listed.md) |
 | 3 | broken promise | [Discards of superseded values ignored the `Idempotency-Key`, and retries took one that had been used](bugs/settling-ignores-the-idempotency-key.md) |
@@ -1378,6 +1420,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [Verify passes a folder that has lost its permit](bugs/verify-passes-a-missing-permit.md) |
 | 3 | broken promise | [`tideline verify` passed a shortened `superseded.spool`, and a damaged record of the time](bugs/verify-passes-a-short-spool.md) |
 | 3 | broken promise | [`tideline verify` calls a folder sound although the file with an epoch's lapsed values, or a home's permit, is destroyed](bugs/verify-passes-damaged-lapsed-values.md) |
+| 3 | broken promise | [A returning voter with many undecided claims waited 30 s for runs that it was itself holding back](bugs/voter-waits-for-the-runs-that-it-holds-back.md) |
 | 3 | broken promise | [In a sink's table, a swap under a `DEFERRABLE` constraint waited beside an unrelated change that had to](bugs/waiting-change-holds-up-a-deferrable-swap.md) |
 | 3 | broken promise | [A write to an expired key has the old document listed, if an earlier creation with longer to live has lost](bugs/write-to-an-expired-key-lists-what-was-due.md) |
 

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
-import { press, shows, startBrowser, startSwarm } from "./harness.js";
+import { photograph, press, shows, startBrowser, startSwarm } from "./harness.js";
 
 const [DEPOT, LEAF] = [0, 1];
 let swarm, browser;
@@ -85,6 +85,46 @@ test("a click on another document drops no draft unasked", async () => {
   await page.locator(".list a", { hasText: "crane/3" }).click();
   await press(page.getByRole("dialog"), "Cancel");
   assert.match(await text(page).inputValue(), /typed/);
+});
+
+test("nor does New", async () => {
+  const page = await openNew("crane/7");
+  await type(page, '{"a":"typed"}');
+  await press(page, "New");
+  await press(page.getByRole("dialog"), "Cancel");
+  assert.match(await text(page).inputValue(), /typed/);
+  await press(page, "New");
+  await press(page.getByRole("dialog"), "Drop");
+  assert.equal(await text(page).inputValue(), "{}");
+});
+
+test("a refused save shows what has changed, and can be made again on top of that", async () => {
+  const page = await openNew("crane/8");
+  await type(page, '{"a":2,"b":1}');
+  await swarm.write(DEPOT, [["patch", "crane/8", '{"b":2}']]);
+  await press(page, "Save");
+  await shows(page, ".rival", "Changed: b.");
+  await photograph(page, "refused");
+  await press(page, "Put my changes on this version");
+  await swarm.write(DEPOT, [["delete", "crane/8"]]);
+  await press(page, "Save");
+  await press(page, "Make mine a new document");
+  await swarm.write(DEPOT, [["put", "crane/8", '{"c":3}']]);
+  await press(page, "Save");
+  await press(page, "Edit it, with my text");
+  await press(page, "Save");
+  await shows(page, ".notice", "Saved");
+  assert.deepEqual((await stored("crane/8")).doc, { a: 2, b: 2 });
+});
+
+test("a save over a silent link ends, keeps the text, and can be tried again", async () => {
+  const page = await openNew("crane/9");
+  await type(page, '{"a":2}');
+  await page.route("**/v1/batch", () => {}, { times: 1 });
+  await press(page, "Save");
+  await shows(page, ".notice", "may or may not have been written");
+  await press(page, "Save");
+  await shows(page, ".notice", "Saved");
 });
 
 test("a grant is not said to be in an epoch", async () => {

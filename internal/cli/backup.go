@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -23,7 +24,8 @@ func backupCommand() *cobra.Command {
 		Short: "Copy a running node to a file",
 		Long: `Copy a running node, as it is at one moment, to a file; - is standard output.
 The copy has conflicts, the quarantine, and writes that have reached no other depot.
-The node also fetches every other depot's superseded values for it.
+The node also fetches every other depot's superseded values for it. A depot
+fetches every file too, so a keeper is the quickest. A leaf adds only those that it has.
 FILE is replaced only once the new copy is checked and durable.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *call) error {
@@ -129,10 +131,17 @@ func (c *call) withBackup(ctx context.Context, done string, use func(io.Reader) 
 func (c *call) summarise(done string, s backup.Summary) error {
 	c.warnOfLacks(s)
 	e := view.APIEpoch(s.Epoch)
-	return c.result(map[string]any{"epoch": e, "changes": s.Changes, "lacks": append([]string{}, s.Lacks...)}, "%s epoch %s and %d later changes", done, epochName(e), s.Changes)
+	result, files := map[string]any{"epoch": e, "changes": s.Changes, "lacks": append([]string{}, s.Lacks...)}, ""
+	if s.Files+s.FilesLacking > 0 {
+		result["files"], result["lacks_files"], files = s.Files, s.FilesLacking, fmt.Sprintf(", with %d files", s.Files)
+	}
+	return c.result(result, "%s epoch %s and %d later changes%s", done, epochName(e), s.Changes, files)
 }
 
 func (c *call) warnOfLacks(s backup.Summary) {
+	if s.FilesLacking > 0 {
+		c.notef("warning: the backup lacks the bytes of %d files. No site in touch had them, or they were still on their way, or this is a leaf, which fetches none", s.FilesLacking)
+	}
 	if len(s.Lacks) > 0 {
 		c.notef("warning: the backup lacks superseded values of %s, or lapsed ones: no depot that has them was in touch, or they had yet to be listed", someNames(s.Lacks))
 	}

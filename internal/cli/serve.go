@@ -92,6 +92,10 @@ With --upstream it is a leaf, which takes updates at a pace that it can afford: 
 	// voters, the fewer may be lost. Turn it on for a depot that is usually out of touch, such as a ship. It has no entry of
 	// its own; journal/08-agreement.md explains the voters.
 	flags.BoolVar(&s.node.NoVote, "no-vote", false, "never become a voter")
+	// Chooses where files are stored, which has not been measured against the default. Off because the swarm then picks three hubs by itself.
+	// Turn it on at two or more depots that have large disks and good links. See journal/900-files.md.
+	flags.BoolVar(&s.node.Keeper, "keeper", false, "store the swarm's files here (default: three depots are chosen)")
+	flags.Var((*trafficSize)(&s.node.FileCacheBytes), "file-cache", "the disk for other sites' files that clients have read here, such as 20GB (default 4GiB)")
 	// Gets answers from a node that would otherwise say 503 until a majority is back, which has not been measured. Off
 	// because those answers may lack committed writes. Turn it on to open a backup by itself, or to replace a disk in a
 	// swarm of two voters, and then off again. See journal/55-who-may-answer-and-who-counts.md.
@@ -278,7 +282,7 @@ func tuneRuntime(ctx context.Context, budget memory.Budget) {
 func warnOfUnshared(n runningNode, log *slog.Logger) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
-	if s, err := n.Status(ctx, false); err == nil && !s.Unshared.Alone && (s.Unshared.Changes > 0 || len(s.Unshared.Lists) > 0) {
+	if s, err := n.Status(ctx, false); err == nil && !s.Unshared.Alone && (s.Unshared.Changes > 0 || s.Unshared.Files > 0 || len(s.Unshared.Lists) > 0) {
 		log.Warn("stopping with data that may exist on no other disk, so keep this one", "only_here", describeUnshared(s.Unshared))
 	}
 }

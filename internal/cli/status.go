@@ -103,6 +103,9 @@ func describeUnshared(u api.Unshared) string {
 	if u.Superseded > 0 {
 		parts = append(parts, fmt.Sprintf("%d superseded values", u.Superseded))
 	}
+	if u.Files > 0 {
+		parts = append(parts, fmt.Sprintf("%d files", u.Files))
+	}
 	if len(u.Lists) > 0 {
 		parts = append(parts, "perhaps the superseded lists of "+someNames(u.Lists))
 	}
@@ -125,7 +128,7 @@ func awaitCurrent(ctx context.Context, c *call) (api.Status, error) {
 		switch {
 		case err == nil && h.done(status, asked):
 			return status, nil
-		case err == nil && h.seemsDone:
+		case err == nil && h.seemsDone && status.Unshared.Files == 0:
 			state = "asking whether another depot has everything"
 		case err == nil && status.State == api.StateCurrent && status.Compaction.Uncounted:
 			state = "waiting for its vote to count; restart no more voters"
@@ -161,15 +164,18 @@ func describeState(s api.Status) string {
 	if r == nil {
 		return s.State
 	}
-	if r.RangesTotal == 0 { // nothing is being fetched
+	if r.RangesTotal == 0 && r.Bytes == 0 { // nothing is being fetched
 		return fmt.Sprintf("%s (%s)", s.State, r.Phase)
 	}
 	left := ""
 	if r.SecondsLeft > 0 {
 		left = ", " + seconds(math.Ceil(r.SecondsLeft)) + " left"
 	}
-	return fmt.Sprintf("%s (%s epoch %d: %d of %d ranges, %s at %s/s%s)", s.State, r.Phase, r.Target.Number,
-		r.RangesDone, r.RangesTotal, byteCount(r.Bytes), byteCount(int64(r.BytesPerSecond)), left)
+	what := "an update:"
+	if r.RangesTotal > 0 {
+		what = fmt.Sprintf("epoch %d: %d of %d ranges,", r.Target.Number, r.RangesDone, r.RangesTotal)
+	}
+	return fmt.Sprintf("%s (%s %s %s at %s/s%s)", s.State, r.Phase, what, byteCount(r.Bytes), byteCount(int64(r.BytesPerSecond)), left)
 }
 
 // describeReturn times each stage from the first that followed the outage. It is empty until there is one.
@@ -220,6 +226,9 @@ func printStatus(c *call, s api.Status) error {
 	} else {
 		printRow(table, "neighbours", someNames(neighbours))
 		printRow(table, "network", networkRole(s.Reachable))
+	}
+	if s.Files != nil {
+		printRow(table, "files", describeFiles(s.Files))
 	}
 	if s.Leaves > 0 {
 		printRow(table, "leaves", fmt.Sprint(s.Leaves))

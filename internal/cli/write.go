@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
@@ -97,6 +99,35 @@ func writeCommand(cmd *cobra.Command, write func(context.Context, *call, []clien
 	flags := cmd.Flags()
 	ifMatch := flags.String("if-match", "", "write only if the document has this `version`")
 	ifAbsent := flags.Bool("if-absent", false, "write only if there is no such document")
+	terms := addWriteTerms(flags)
+	return clientCommand(cmd, func(ctx context.Context, c *call) error {
+		opts := terms.options()
+		if flags.Changed("if-match") { // an unset shell variable must not drop the condition
+			opts = append(opts, client.IfMatch(*ifMatch))
+		}
+		if *ifAbsent {
+			opts = append(opts, client.IfAbsent())
+		}
+		receipt, err := write(ctx, c, opts)
+		if err != nil {
+			return err
+		}
+		if receipt.Stale && !receipt.Final {
+			c.notef("Stale: the write is durable here, and will spread once this node is current.")
+		}
+		return cmp.Or(printReceipt(c, receipt), terms.check(receipt.Copies))
+	})
+}
+
+// writeTerms is the flags that a write of a file has too.
+type writeTerms struct {
+	flags  *pflag.FlagSet
+	once   *string
+	copies *int
+	wait   *time.Duration
+}
+
+func addWriteTerms(flags *pflag.FlagSet) writeTerms {
 	// Makes a write safe to run again. Off because only the caller knows which runs are the same write. Set it in scripts
 	// that retry, above all for increments. The gain has not been measured. See
 	// journal/106-a-repeat-after-the-keys-are-lost.md.
@@ -106,35 +137,24 @@ func writeCommand(cmd *cobra.Command, write func(context.Context, *call, []clien
 	// journal/85-copies-sessions-and-tokens.md.
 	copies := flags.Int("copies", 0, "wait until this `many` depots have the write on disk")
 	wait := flags.Duration("copies-wait", api.DefaultWait, "how long to wait for --copies")
-	return clientCommand(cmd, func(ctx context.Context, c *call) error {
-		var opts []client.WriteOption
-		if flags.Changed("if-match") { // an unset shell variable must not drop the condition
-			opts = append(opts, client.IfMatch(*ifMatch))
-		}
-		if *ifAbsent {
-			opts = append(opts, client.IfAbsent())
-		}
-		if flags.Changed("idempotency-key") {
-			opts = append(opts, client.IdempotencyKey(*once))
-		}
-		if *copies != 0 {
-			opts = append(opts, client.Copies(*copies, *wait))
-		}
-		receipt, err := write(ctx, c, opts)
-		if err != nil {
-			return err
-		}
-		if receipt.Stale && !receipt.Final {
-			c.notef("Stale: the write is durable here, and will spread once this node is current.")
-		}
-		if err := printReceipt(c, receipt); err != nil {
-			return err
-		}
-		if receipt.Copies < *copies {
-			return fmt.Errorf("the write stands, but only %d of %d depots are known to have it: %w", receipt.Copies, *copies, context.DeadlineExceeded)
-		}
-		return nil
-	})
+	return writeTerms{flags, once, copies, wait}
+}
+
+func (t writeTerms) options() (opts []client.WriteOption) {
+	if t.flags.Changed("idempotency-key") {
+		opts = append(opts, client.IdempotencyKey(*t.once))
+	}
+	if *t.copies != 0 {
+		opts = append(opts, client.Copies(*t.copies, *t.wait))
+	}
+	return opts
+}
+
+func (t writeTerms) check(copies int) error {
+	if copies < *t.copies {
+		return fmt.Errorf("the write stands, but only %d of %d depots are known to have it: %w", copies, *t.copies, context.DeadlineExceeded)
+	}
+	return nil
 }
 
 func printReceipt(c *call, receipt api.Receipt) error {

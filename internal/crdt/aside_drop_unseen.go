@@ -16,13 +16,16 @@ type Progress uint64
 const stepsPerCut = 1024
 
 // ProgressOf returns the earliest point that covers all that a clock has of the active writers. It is past the latest cut if none does.
+// It never lies among the sealed cuts.
 func (c *Cuts) ProgressOf(seen clock.Vector) (p Progress) {
 	var writers []clock.WriterID
 	var cut []clock.Seq
 	isActive := c.active()
 	for r, number := wire.NewReader(c.Encoded(c.Len())), 0; r.Len() > 0; number++ {
 		before := slices.Clone(cut)
-		writers, cut = readStep(writers, cut, r)
+		if writers, cut = readStep(writers, cut, r); number == c.sealed && c.sealed > 0 { // the step holds all of those too
+			p, before = Progress((number+1)*stepsPerCut), cut
+		}
 		for at, w := range writers {
 			if from := seqAt(before, at); isActive(at) && seen[w] > from {
 				share := min(float64(seen[w]-from)/float64(cut[at]-from), 2)

@@ -89,6 +89,6 @@ func (r *Replay) TakeBack(txns []clock.Dot) {
 		r.seat(t, rec)
 		r.reseat(t, rec, &docket.Move{Txn: t.Ref, At: t.Turn(), Contended: true, Stood: true})
 		r.docket.EditTxn(t.Ref).Progress = docket.Progress{}
-		r.count--
+		r.count, r.hasTakenBack = r.count-1, true
 	}
 }

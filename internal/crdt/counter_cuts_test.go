@@ -2,6 +2,7 @@ package crdt
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -9,37 +10,93 @@ import (
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
-func TestCutsRememberEveryCutButForFrozenWriters(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	var cuts *Cuts
-	cut, closes, want := clock.Vector{}, Closes{}, []clock.Vector{{}}
-	for range maxCachedCuts + 40 {
-		next := want[len(want)-1].Clone()
-		if random.IntN(40) == 0 {
-			closes[1+clock.WriterID(random.IntN(30))] = Frozen
-		}
-		for range random.IntN(6) {
-			w := 1 + clock.WriterID(random.IntN(30))
-			if cut[w] += 1 + clock.Seq(random.IntN(1000)); closes[w] != Frozen {
-				next[w] = cut[w]
+// blockShelf is an [Archive] in memory.
+type blockShelf map[string]string
+
+func (s blockShelf) blocks(prefix, from string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, key := range slices.Sorted(maps.Keys(s)) {
+			if key >= from && strings.HasPrefix(key, prefix) && !yield(s[key]) {
+				return
 			}
 		}
-		before := cuts.Encoded(cuts.Len())
-		if cuts, want = cuts.Then(cut, closes), append(want, next); cuts.Encoded(cuts.Len()-1) != before {
-			t.Fatal("a new cut changed the encoding of the earlier ones")
-		}
 	}
-	for number, cut := range want {
-		for w := clock.WriterID(1); w <= 31; w++ {
-			for _, d := range []clock.Dot{{Writer: w, Seq: max(1, cut[w])}, {Writer: w, Seq: cut[w] + 1}} {
-				if got := cuts.covered(number, d); got != cut.Covers(d) {
-					t.Fatalf("cut %d covered %v: %v", number, d, got)
+}
+
+func TestCutsRememberEveryCutButForFrozenWriters(t *testing.T) {
+	const writers = 150 // which fill three blocks
+	for _, c := range []struct{ sealsFrom, perBlock int }{{1000, 1}, {0, 1}, {0, 7}, {100, 4}} {
+		random, shelf := rand.New(rand.NewPCG(1, 0)), blockShelf{}
+		var cuts *Cuts
+		cut, closes, want := clock.Vector{1: 1}, Closes{}, []clock.Vector{{}}
+		courses := map[clock.WriterID]Course{}
+		for number := 1; number <= 296; number++ {
+			next := want[number-1].Clone()
+			if next[1] = cut[1]; random.IntN(40) == 0 {
+				closes[2+clock.WriterID(random.IntN(writers))] = Frozen
+			}
+			for range random.IntN(6) {
+				w := 1 + clock.WriterID(random.IntN(min(number, writers)))
+				if cut[w] += 1 + clock.Seq(random.IntN(1000)); closes[w] != Frozen {
+					next[w] = cut[w]
 				}
 			}
+			before := cuts.Encoded(cuts.Len())
+			if cuts, want = cuts.Then(cut, closes), append(want, next); cuts.Encoded(cuts.Len()-1) != before {
+				t.Fatal("a new cut changed the encoding of the earlier ones")
+			}
+			if number >= c.sealsFrom {
+				rest, blocks := cuts.Seal(c.perBlock)
+				for _, b := range blocks {
+					if shelf[b.Key] != "" {
+						t.Fatalf("the block %q has been made twice", b.Key)
+					}
+					shelf[b.Key] = b.Body
+				}
+				if cuts = rest.In(shelf.blocks); cuts.Len() != number || number-cuts.Sealed() > 2*c.perBlock {
+					t.Fatalf("%d of %d cuts are sealed, and there should be %d", cuts.Sealed(), cuts.Len(), number)
+				}
+			}
+			for range 3 { // a leaf gets each course in stretches, which may overlap
+				w := 1 + clock.WriterID(random.IntN(writers))
+				courses[w], _ = courses[w].Then(cuts.Course(w, max(0, courses[w].To-random.IntN(3))))
+			}
+		}
+		for w, held := range courses {
+			courses[w], _ = held.Then(cuts.Course(w, held.To))
+		}
+		leafs := ReadCourses(wire.NewReader(string(OfCourses(cuts.Len(), courses).AppendCourses(nil))))
+		for number, cut := range want {
+			for w := clock.WriterID(1); w <= writers+1; w++ {
+				_, isKnown := courses[w]
+				for _, d := range []clock.Dot{{Writer: w, Seq: max(1, cut[w])}, {Writer: w, Seq: cut[w] + 1}} {
+					if cuts.covered(number, d) != cut.Covers(d) || isKnown && leafs.covered(number, d) != cut.Covers(d) {
+						t.Fatalf("%+v: cut %d covered %v: %v, and %v at a leaf", c, number, d, cuts.covered(number, d), leafs.covered(number, d))
+					}
+				}
+			}
+			wantFirst := slices.IndexFunc(want, func(later clock.Vector) bool { return !cut.Includes(later) })
+			if number%20 > 0 {
+				continue
+			} else if first, lacked := cuts.FirstBeyond(cut); first != max(wantFirst, 0) || first > 0 && cut.Covers(lacked) {
+				t.Fatalf("%+v: the first cut beyond %d is %d, with %v", c, number, first, lacked)
+			}
 		}
 	}
+}
+
+func FuzzReadCourses(f *testing.F) {
+	f.Add(string(OfCourses(2, new(Cuts).Then(clock.Vector{1: 5}, nil).Then(clock.Vector{1: 5, 2: 9}, nil).Courses()).AppendCourses(nil)))
+	f.Fuzz(func(t *testing.T, encoded string) {
+		for _, course := range ReadCourses(wire.NewReader(encoded)).Courses() {
+			if whole, ok := (Course{To: course.From}).Then(course); !ok || whole.at(course.To) != course.at(course.To) {
+				t.Errorf("%+v has become %+v", course, whole)
+			}
+		}
+	})
 }
 
 func FuzzDecodeCuts(f *testing.F) {

@@ -89,6 +89,7 @@ func (r *Replay) noteAdder(rec *record) {
 // spelledOut returns a transaction's record, with a dependency added on each undecided batch in its sections.
 func (r *Replay) spelledOut(t *txn) *record {
 	rec := r.record(t, &r.inHand)
+	r.given = 0
 	for i := range rec.parts {
 		for _, s := range rec.parts[i].sections {
 			series := seriesItem(rec.parts[i].key, s.fieldID)

@@ -17,6 +17,7 @@ import (
 // judged as if that epoch had held it: it goes with the document if it was due, and a claim stands if it had seen the last claims.
 //
 // An epitaph only ever spares a write from the quarantine. So it is dropped whenever there is doubt, or no room.
+// Those that an absent site may need have far more room than the rest.
 
 // Epitaph is the kind of that entry. It shares its number with Close, but lies among the claims, and only a fold writes it. A key has at most one.
 const Epitaph = Close
@@ -26,6 +27,8 @@ type epitaph struct {
 	incarnation clock.Dot
 	setBy       clock.Dot // the change whose deadline ended it
 	deadline    int64
+	// created is when the document was. It is stored, as the entry's time, only while an absent site may need the epitaph.
+	created int64
 	// takesClaims says that holders has all the claims on the key, newest first. Nothing has been claimed or created there since.
 	takesClaims bool
 	sealed      bool // a conditional delete might tear a final batch: see txn_seal.go
@@ -42,6 +45,8 @@ const (
 	// Those that have claims decide whether a late batch stands. So they are classed apart, and have more room for their first 128 hours.
 	recentAges, holdsPerAge = 8, 100_000
 	hourMs                  = 3_600_000
+	// Those that an absent site may need are of two more classes, whatever their age: the second for those in a partial leaf's share.
+	awaitedClass, awaitedPerClass = epitaphAges + recentAges, 1_000_000
 	// fieldNamesStayMs is how long an epitaph may spell the fields that were claimed: no longer than their values stay listed as lapsed.
 	fieldNamesStayMs = 7 * 24 * hourMs
 )
@@ -52,7 +57,7 @@ func (t *epitaph) entry() Entry {
 	for _, h := range t.holders {
 		b = wire.AppendString(h.dot.Append(b), string(h.path))
 	}
-	return Entry{Kind: Epitaph, Value: string(b)}
+	return Entry{Kind: Epitaph, Time: t.created, Value: string(b)}
 }
 
 func isEpitaph(e *Entry) bool { return e.Kind == Epitaph && e.Incarnation == (clock.Dot{}) }
@@ -63,7 +68,7 @@ func (s *State) epitaph() *epitaph {
 		return nil
 	}
 	r := wire.NewReader(strings.Clone(s.entries[0].Value))
-	t := &epitaph{incarnation: clock.ReadDot(r), setBy: clock.ReadDot(r), deadline: r.Varint(), takesClaims: r.Bool(), sealed: r.Bool()}
+	t := &epitaph{created: s.entries[0].Time, incarnation: clock.ReadDot(r), setBy: clock.ReadDot(r), deadline: r.Varint(), takesClaims: r.Bool(), sealed: r.Bool()}
 	for r.Len() > 0 && r.Err() == nil {
 		t.holders = append(t.holders, holder{dot: clock.ReadDot(r), path: Path(r.Text()), incarnation: t.incarnation})
 	}
@@ -133,6 +138,9 @@ func (s *State) epitaphOf(l *incarnation, at *Folding) *epitaph {
 		return nil
 	}
 	t := &epitaph{incarnation: l.id, setBy: l.over.setBy.Dot(), deadline: l.over.deadline}
+	if l.created != nil {
+		t.created = l.created.Time
+	}
 	if len(s.roots) != 1 || s.roots[0] != l {
 		return t
 	}
@@ -176,11 +184,17 @@ func (f *folder) keepEpitaph(t *epitaph) {
 	if len(t.holders) > 0 && age < recentAges && !f.at.NewFormat.Before(epoch.Format10) {
 		class += epitaphAges
 	}
+	isAwaited, inShare := f.at.Absent.MayEdit(f.at.Key, t.created, t.deadline)
+	if spare := awaitedClass + int(trait(inShare)); isAwaited && f.at.epitaphs[spare] < awaitedPerClass {
+		class = spare
+	} else {
+		t.created = 0
+	}
 	if age >= epitaphAges || f.at.epitaphs[class] == roomIn(class) {
 		return
 	}
 	namesAField := func(h holder) bool { return h.path != "" && h.path != everyField && h.path != noField }
-	if f.at.NewFormat != epoch.Format8 && f.at.Time-t.deadline >= fieldNamesStayMs && slices.ContainsFunc(t.holders, namesAField) {
+	if f.at.NewFormat != epoch.Format8 && class < awaitedClass && f.at.Time-t.deadline >= fieldNamesStayMs && slices.ContainsFunc(t.holders, namesAField) {
 		t.takesClaims, t.holders = false, nil
 	}
 	f.at.epitaphs[class]++

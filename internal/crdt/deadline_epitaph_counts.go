@@ -4,7 +4,7 @@ import "github.com/tidewater-freight/tideline/internal/base/wire"
 
 // EpitaphCounts is how many epitaphs of each class a fold has kept so far. It is all that one
 // document's fold owes to those before it, so a fold that is cut into shares passes it on.
-type EpitaphCounts [epitaphAges + recentAges]int
+type EpitaphCounts [awaitedClass + 2]int
 
 // Epitaphs returns the counts, which may be set before the first document.
 func (f *Folding) Epitaphs() *EpitaphCounts { return &f.epitaphs }
@@ -31,6 +31,8 @@ func (c EpitaphCounts) KeepsTheSame(start, end EpitaphCounts) bool {
 func roomIn(class int) int {
 	if class < epitaphAges {
 		return epitaphsPerAge
+	} else if class >= awaitedClass {
+		return awaitedPerClass
 	}
 	return holdsPerAge
 }
@@ -38,13 +40,20 @@ func roomIn(class int) int {
 // countBits is enough for [epitaphsPerAge].
 const countBits = 13
 
+// hasAwaited is a bit of the first number, and says that those two counts come next.
+const hasAwaited = 1 << 30
+
 // Append adds a number for each age, with the holds in its upper bits. So it is as in format 9 if there are none.
 func (c EpitaphCounts) Append(b []byte) []byte {
 	for age, n := range c[:epitaphAges] {
 		if age < recentAges {
 			n |= c[epitaphAges+age] << countBits
 		}
-		b = wire.AppendUvarint(b, uint64(n))
+		if awaited := c[awaitedClass:]; age == 0 && awaited[0]+awaited[1] > 0 {
+			b = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(b, uint64(n|hasAwaited)), uint64(awaited[0])), uint64(awaited[1]))
+		} else {
+			b = wire.AppendUvarint(b, uint64(n))
+		}
 	}
 	return b
 }
@@ -53,6 +62,9 @@ func (c EpitaphCounts) Append(b []byte) []byte {
 func ReadEpitaphCounts(r *wire.Reader) (c EpitaphCounts) {
 	for age := range epitaphAges {
 		n := r.Uvarint()
+		if age == 0 && n&hasAwaited != 0 {
+			n, c[awaitedClass], c[awaitedClass+1] = n&^hasAwaited, int(min(r.Uvarint(), awaitedPerClass)), int(min(r.Uvarint(), awaitedPerClass))
+		}
 		if n>>countBits > holdsPerAge {
 			r.Fail()
 		}

@@ -20,6 +20,8 @@ type Lapsed struct {
 	// among the values of whoever set it. If nobody did, it goes to its last adder that is known, or else to the document's creator.
 	Change clock.Dot
 	Time   int64
+	// Awaited may be set by whoever lists it, and says that it may be an absent site's.
+	Awaited bool
 	// Doc is a JSON object.
 	Doc []byte
 	// Counters has the fields of Doc that are increments alone, with no value set beneath them.

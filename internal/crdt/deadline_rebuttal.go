@@ -47,7 +47,8 @@ func timeKey(ms int64) string { return string(binary.BigEndian.AppendUint64(nil,
 
 // noteTakeover lists a new transaction, if a rebuttal could fell it.
 func (r *Replay) noteTakeover(rec *record) {
-	switch earliest := rec.earliestTime(); {
+	earliest := rec.earliestTime()
+	switch r.latestTakeover = max(r.latestTakeover, earliest); {
 	case earliest == 0:
 	case r.horizon != 0 && earliest > r.horizon:
 		r.items.Set(rebuttedList+dotKey(rec.id), "")

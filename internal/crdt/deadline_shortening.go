@@ -158,17 +158,6 @@ func (r *Replay) ownerOf(key string, change clock.Dot) (owner *txn) {
 	return nil
 }
 
-// noteWaiting keeps the [waitingList], for a transaction that has yet to have a verdict.
-func (r *Replay) noteWaiting(rec *record, waits bool) {
-	if waited := r.verdicts.Get(rec.id) == Waits; waited == waits {
-		return
-	}
-	if len(rec.parts) == 1 && r.format != epoch.Format8 {
-		r.include(waitingList+keyItem(rec.parts[0].key), dotKey(rec.id), "", waits)
-	}
-	r.verdicts.Set(rec.id, Waits)
-}
-
 // releaseExpiries is for a transaction that no longer waits.
 func (r *Replay) releaseExpiries(t *txn) {
 	for item, e := range r.noticesUnder(heldBackList, t) {

@@ -172,7 +172,7 @@ type Doc struct {
 
 // Encoded is some of a document's entries, as storage holds them.
 type Encoded interface {
-	// Lists has those of each layer: a sequence of [AppendEntry], in slot order.
+	// Lists has those of each layer, oldest first: a sequence of [AppendEntry], in slot order.
 	Lists() []string
 	// JoinWith decodes them.
 	JoinWith([]Entry) ([]Entry, error)

@@ -166,26 +166,34 @@ func (c *Contexts) ReadEntry(r *wire.Reader, e *Entry) {
 }
 
 // readUpToPath passes over the start of an entry.
-func readUpToPath(r *wire.Reader) (head byte, _ Path) {
+func readUpToPath(r *wire.Reader) (head byte, dot clock.Dot, _ Path) {
 	head = r.Byte()
-	clock.ReadDot(r)
+	dot = clock.ReadDot(r)
 	if head&flagOwnIncarnation == 0 {
 		r.Uint64()
 	}
 	r.Uvarint()
-	return head, Path(r.Text())
+	return head, dot, Path(r.Text())
 }
 
 func peekPath(entry string) Path {
-	_, p := readUpToPath(wire.NewReader(entry))
+	_, _, p := readUpToPath(wire.NewReader(entry))
 	return p
 }
 
 // SkipEntry passes over an entry, which it does not check.
 func SkipEntry(r *wire.Reader) {
-	head, _ := readUpToPath(r)
+	head, _, _ := readUpToPath(r)
+	skipAfterPath(r, head)
+}
+
+func skipAfterPath(r *wire.Reader, head byte) {
 	r.Uvarint()
 	r.Text()
+	skipAfterValue(r, head)
+}
+
+func skipAfterValue(r *wire.Reader, head byte) {
 	if head&flagTag != 0 {
 		r.Uvarint()
 	}

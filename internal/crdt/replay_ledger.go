@@ -6,19 +6,18 @@ import (
 	"unsafe"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/spill"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt/docket"
 )
 
 // ledger is where a [Replay] keeps all that it knows. What every transaction needs is flat, in the docket. What only
-// a few do is in lists, which share one map. Each key there starts with the name of its list. Most lists are sets, and have no values.
+// a few do is in its lists. Each key there starts with the name of its list. Most lists are sets, and have no values.
 type ledger struct {
 	docket *docket.Docket
-	items  *spill.Map
+	items  *docket.Lists
 }
 
-func ledgerOf(d *docket.Docket) ledger { return ledger{d, d.Lists} }
+func ledgerOf(d *docket.Docket) ledger { return ledger{d, d.Lists()} }
 
 type (
 	txn  = docket.Txn

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/spill"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
@@ -78,7 +79,7 @@ func (s *swarm) bookAtRandom(r *replica, m mood) {
 }
 
 // Depots book, renew, release and take over, and mostly hear of one another in time. Their replays fork
-// at each step and go to disk, as a node's do. The first depot only listens, and gets each writer's changes late and apart.
+// at each step, go to disk and are saved, as a node's do. The first depot only listens, and gets each writer's changes late and apart.
 func TestEveryWayOfJudgingGivesTheVerdictsOfTheLongWay(t *testing.T) {
 	seen := map[string]int{}
 	seeds(t, 600, func(t *testing.T, seed uint64) {
@@ -137,12 +138,26 @@ func (s *swarm) foldFrom(r *replica) {
 func (s *swarm) forkOrRestart(r *replica, pool *spill.Pool) {
 	old := r.replay
 	defer old.Close()
-	if s.rng.IntN(15) > 0 {
+	way := s.rng.IntN(12)
+	if way > 2 || way > 0 && old.pool != pool {
 		r.replay = old.Fork()
 		return
 	}
-	r.replay = NewReplayIn(pool, r.epoch.cut).In(r.epoch.Format(), r.epoch.cuts)
-	r.epoch.advance(r.replay, append(r.epoch.docs.records(), r.overlay.records()...), r.overlay, r.clock)
+	if r.replay = NewReplayIn(pool, r.epoch.cut).In(r.epoch.Format(), r.epoch.cuts); way > 0 {
+		saved, err := old.Save(nil)
+		if err != nil || !r.replay.Resume(saved, wire.NewReader(saved.Note)) {
+			s.t.Fatal("it cannot be saved and resumed:", err)
+		}
+		saved.Close()
+		r.verdicts = r.replay.Verdicts()
+		return
+	}
+	records := append(r.epoch.docs.records(), r.overlay.records()...)
+	if s.rng.IntN(2) > 0 {
+		_, records = r.replay.TakeAll(records), nil
+		_ = r.replay.Hear(ChangesByKey(func(key string) ([]Entry, error) { return r.overlay[key], nil })(slices.Values(slices.Sorted(maps.Keys(r.overlay)))))
+	}
+	r.epoch.advance(r.replay, records, r.overlay, r.clock)
 	r.verdicts = r.replay.Verdicts()
 }
 

@@ -74,16 +74,7 @@ func TestRenewalsTakeNoMoreOfAReplaysMemory(t *testing.T) {
 	s := newSwarm(t, 1, 1)
 	r := s.replicas[0]
 	s.must(r, Put, `{}`)
-	size := func() int {
-		bytes := r.replay.docket.Bytes()
-		for first := range 256 {
-			list, stored := string([]byte{byte(first)}), r.replay.items
-			for rest, value, found := stored.After(list, ""); found; rest, value, found = stored.After(list, rest) {
-				bytes += len(list) + len(rest) + len(value)
-			}
-		}
-		return bytes
-	}
+	size := func() int { return r.replay.docket.Bytes() }
 	s.mustClaim(r, Patch, `{"n":0}`)
 	first := size()
 	for i := range 500 {

@@ -42,11 +42,12 @@ func (ed *editor) takeLeave() {
 	if len(s.copies.list) == 0 {
 		return
 	}
-	ended, written := map[clock.Dot]bool{}, map[Path]Kind{}
+	ended, written, deletes := map[clock.Dot]bool{}, map[Path]Kind{}, false
 	for i := range ed.out {
 		switch e := &ed.out[i]; {
 		case e.Kind == End:
 			ended[e.Incarnation] = !isClearing(e)
+			deletes = deletes || !isClearing(e) && s.isRoot(e.Incarnation)
 		case ed.hasReplacedIn[e.Incarnation] || slices.Contains(ed.confirmed, e.Path): // which leaves what the field shows
 		case e.Kind.class() == Value || e.Kind == Shard || e.Kind == Removal && written[e.Path] == 0:
 			written[e.Path] = e.Kind
@@ -66,7 +67,7 @@ func (ed *editor) takeLeave() {
 			}
 		}
 		if !c.carries() && !ed.retrying && s.outlook.Format() != epoch.Format8 {
-			ed.takeLeaveOfUnshown(c, written, taken)
+			ed.takeLeaveOfUnshown(c, written, deletes, taken)
 		}
 		if !c.isField() || !c.carries() || !s.isInDocument(c) || s.removedOriginals[originOf(&c.note)] == removed || c.origin.Seq == 0 {
 			continue
@@ -97,9 +98,10 @@ func (ed *editor) takeWithResets(taken takings, ended map[clock.Dot]bool) {
 }
 
 // takeLeaveOfUnshown does so for a copy that does not count for now.
-func (ed *editor) takeLeaveOfUnshown(c *copied, written map[Path]Kind, taken takings) {
+func (ed *editor) takeLeaveOfUnshown(c *copied, written map[Path]Kind, deletes bool, taken takings) {
 	s := ed.found
 	removes, sets := whatBecomesOf(c.path, written)
+	removes = removes || deletes && s.follows(deletesTakeUnshownCopies)
 	if !removes && !sets || c.at < 0 || !s.Exists() {
 		return
 	}

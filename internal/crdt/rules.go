@@ -40,6 +40,8 @@ const (
 	partialPutsTouch = inFormat11
 	// A batch that takes a document over still falls to its deadline, if that also governs a creation that had merged with it.
 	sharedDeadlinesFellTakers = inFormat11
+	// A delete bids farewell to the copies that do not count for now, as the removal of each field would.
+	deletesTakeUnshownCopies = inFormat11
 )
 
 func (r rule) holdsIn(format epoch.Format) bool { return !format.Before(epoch.Format(r)) }

@@ -104,11 +104,7 @@ func (e *testEpoch) replayUntil(latest int64, changes docs, known Known) *Replay
 
 // advance has a replay take some notices and judge them. Nothing that it reads can fail.
 func (e *testEpoch) advance(replay *Replay, notices []Entry, changes docs, known Known) {
-	for i := range notices {
-		replay.Take(&notices[i])
-	}
-	_ = replay.Fetch(ChangesByKey(func(key string) ([]Entry, error) { return changes[key], nil }))
-	_, _ = replay.Judge(known, e.get)
+	_, _ = replay.Advance(notices, known, e.get, func(key string) ([]Entry, error) { return changes[key], nil })
 }
 
 // replica is a [Outlook].

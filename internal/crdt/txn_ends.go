@@ -3,11 +3,9 @@ package crdt
 import (
 	"iter"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
-	"github.com/tidewater-freight/tideline/internal/crdt/docket"
 )
 
 // A batch with a condition stands or falls whole. If one of its documents were deleted by a writer
@@ -192,27 +190,6 @@ func (r *Replay) enders(l life) (all []ender) {
 	return all
 }
 
-// watch has the replay take the notices on a key from now on, and read the earlier ones.
-func (r *Replay) watch(key docket.Ref, name string) {
-	if r.docket.Traits(key)&isWatched != 0 {
-		return
-	}
-	r.docket.AddTraits(key, isWatched)
-	if r.toWatch = append(r.toWatch, strings.Clone(name)); len(r.toWatch) >= maxSetKeys/4 {
-		r.watchKeys()
-	}
-}
-
-// watchKeys tells the ledger of those. It is quickest in order.
-func (r *Replay) watchKeys() {
-	slices.Sort(r.toWatch)
-	for _, key := range r.toWatch {
-		r.items.SetIn(unfetchedList, key, "")
-		r.items.SetIn(unfoldedList, key, "")
-	}
-	r.toWatch = nil
-}
-
 // noteStakes lists a contender under the incarnations that one of its parts edits.
 func (r *Replay) noteStakes(rec *record, p *part) {
 	for l, stake := range rec.stakes(p) {
@@ -225,107 +202,6 @@ func (r *Replay) noteStakes(rec *record, p *part) {
 
 func (r *Replay) noteStake(l life, s stake) {
 	r.items.Set(editorList+string(l)+dotKey(s.batch), s.detail())
-}
-
-// Changes yields, in key order, the entries beyond a snapshot of at least the keys asked for, which are in order too.
-type Changes func(keys iter.Seq[string]) iter.Seq2[Doc, error]
-
-// ChangesByKey looks each key up.
-func ChangesByKey(get func(key string) ([]Entry, error)) Changes {
-	return func(keys iter.Seq[string]) iter.Seq2[Doc, error] {
-		return func(yield func(Doc, error) bool) {
-			for key := range keys {
-				if entries, err := get(key); !yield(Doc{Key: key, Entries: entries}, err) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// Fetch reads the deletes and deadlines that came before the batches that have just been taken. It must be
-// called between [Replay.Take] and [Replay.Judge], unless the replay has just taken all the [Notices] that there are.
-func (r *Replay) Fetch(changes Changes) error {
-	r.watchKeys()
-	next, _, more := r.items.After(unfetchedList, "")
-	if !more {
-		return nil
-	}
-	for doc, err := range changes(r.members(unfetchedList)) {
-		if err != nil && (doc.Key == "" || !r.guesses.excuses(doc.Key, err)) {
-			return err
-		}
-		for ; more && next <= doc.Key; next, _, more = r.items.After(unfetchedList, next) {
-			if next == doc.Key {
-				r.noteEndings(doc)
-			}
-		}
-		if !more {
-			break
-		}
-	}
-	for key := range r.members(unfetchedList) {
-		r.items.Delete(unfetchedList, key)
-	}
-	return nil
-}
-
-// KeepUnwatched is for while the replay takes notices that a later [Replay.Fetch] could not read. It then
-// keeps those on keys that no batch edits, in case one does. It is not to be forked meanwhile.
-func (r *Replay) KeepUnwatched(keeps bool) {
-	if r.unwatched = nil; keeps {
-		r.unwatched = map[string][]*Entry{}
-	}
-}
-
-func (r *Replay) noteEndings(doc Doc) {
-	var key docket.Ref
-	for i := range doc.Entries {
-		if e := &doc.Entries[i]; e.BearsOnBatches() && !r.cut.Covers(e.Dot()) {
-			if key == 0 {
-				key = r.docket.FindKey(doc.Key)
-			}
-			r.noteEnding(key, noticeAt(doc.Key, e))
-		}
-	}
-}
-
-// noticeAt is what a replay takes for an entry that bears on batches. The key goes in the path, which is free.
-func noticeAt(key string, e *Entry) *Entry {
-	notice := *e
-	notice.Path, notice.CausalContext = Path(key), nil
-	if e.Kind == End && e.Value != "" && e.Value[0]&borrowedBit != 0 {
-		endingOf(e).asExpiry(&notice)
-	}
-	return &notice
-}
-
-// readEndings takes in what the snapshot says of newly watched keys, and then the notices that have arrived.
-func (r *Replay) readEndings(folded func(key string) ([]Entry, error)) error {
-	r.watchKeys()
-	for key := range r.drain(unfoldedList) {
-		entries, err := folded(key)
-		if err != nil {
-			return err
-		}
-		r.noteFolded(key, entries)
-		for _, e := range r.unwatched[key] {
-			r.noteEnding(r.docket.FindKey(key), e)
-		}
-	}
-	for i := range r.arrived {
-		e := &r.arrived[i]
-		r.docket.Pause()
-		switch key := r.docket.FindKey(keyOf(e)); {
-		case r.cut.Covers(e.Dot()):
-		case r.docket.Traits(key)&isWatched != 0:
-			r.noteEnding(key, e)
-		case r.unwatched != nil:
-			r.unwatched[keyOf(e)] = append(r.unwatched[keyOf(e)], e)
-		}
-	}
-	r.arrived = nil
-	return nil
 }
 
 // noteFolded takes in a watched key's document in the snapshot.

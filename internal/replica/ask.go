@@ -24,8 +24,10 @@ const (
 	askRules              // see rules.go
 )
 
+const askKeep = 16 // see files.go
+
 func (r *Replica) newAsk() *ask.Ask {
-	cfg := ask.Config{Name: r.cfg.Store.Name, Pressing: askHome, AnswerAtOnce: func(request []byte) ([]byte, bool) {
+	cfg := ask.Config{Name: r.cfg.Store.Name, Pressing: askHome, Apart: askKeep, AnswerAtOnce: func(request []byte) ([]byte, bool) {
 		switch request[0] {
 		case askEpoch:
 			r.Compact(func(epoch.ID, error) {}) // if it fails, the leaf asks again
@@ -36,12 +38,14 @@ func (r *Replica) newAsk() *ask.Ask {
 			return r.members.AnswerLeavers(request[1:]), true
 		case askAside:
 			return r.aside.AnswerAtOnce(request[1:])
+		case askKeep:
+			return r.files.keep.AnswerAtOnce(request[1:])
 		case askHome:
 			return r.homes.AnswerAtOnce(request[1:])
 		}
 		return nil, false
 	}}
-	cfg.Uplink, cfg.Bulk = r.transfer.Uplink, map[byte]uplink.Class{askAside: uplink.Lists, askLapsed: uplink.Spools}
+	cfg.Uplink, cfg.Bulk = r.transfer.Uplink, map[byte]uplink.Class{askAside: uplink.Lists, askLapsed: uplink.Spools, askKeep: uplink.Files}
 	cfg.Answer = func(ctx context.Context, request []byte) []byte {
 		switch request[0] {
 		case askTokens:
@@ -54,6 +58,8 @@ func (r *Replica) newAsk() *ask.Ask {
 			return r.answerForLeaf(ctx, request[1:])
 		case askLapsed:
 			return r.lapsed.Answer(request[1:])
+		case askKeep:
+			return r.files.keep.Answer(request[1:])
 		case askRules:
 			return r.Rules().Answer(request[1:])
 		}

@@ -16,6 +16,7 @@ const (
 	// checkpointEvery bounds how long receipts and the own-writes log wait on a quiet node.
 	checkpointEvery = 5 * time.Minute
 	// maxUnmergedTables is how many tables a node that is catching up lets pile up. Each slows its reads a little.
+	// One of runs counts as a quarter: a read passes it at a glance, and a return makes dozens.
 	maxUnmergedTables = 16
 	// The scrub reads the disk at this average rate: a full depot in four hours.
 	scrubBytesPerSec = 100 << 10
@@ -76,7 +77,7 @@ func (r *Replica) tendDisk() {
 		c.checkpoint.start(r, "checkpoint the log", r.store.Checkpoint, func(error) { c.dropsHistory = false })
 	}
 	health := r.store.Health()
-	c.merge.upkeep = health.Overlay.Tables <= maxUnmergedTables
+	c.merge.upkeep = health.Overlay.Tables-health.Overlay.OfRuns*3/4 <= maxUnmergedTables
 	if c.merge.ready(r) && !c.oldHistory && r.store.MergeDue() {
 		c.merge.start(r, "merge the overlay", r.store.Merge, nil)
 	}

@@ -2,13 +2,17 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/protocol/compact"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
+	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -77,6 +81,25 @@ func TestAHomecomingDropsTheBeatenValuesOfBothSidesAndTheirDepotsListThem(t *tes
 	}
 	if stoodIn := c.awaitNoSpools(); stoodIn > 0 {
 		t.Errorf("custodians had to list %d values", stoodIn)
+	}
+}
+
+// Three depots fold a shard, so a fourth must be sent what it drops.
+func TestNoHashIsProposedUntilFourDisksHaveWhatWasDropped(t *testing.T) {
+	c, _, _ := rivals(t)
+	c.healUntil(func(s homecoming.Stats) bool { return s.Calls > 0 })
+	leader := c.leader()
+	leader.await("the hash is proposed", func() bool { return leader.compact.Status().Phase == compact.Accepting })
+	disks := map[string]int{}
+	for _, d := range c.all {
+		for _, name := range d.disk.Files() {
+			if strings.HasPrefix(name, lapsed.Dir) && strings.HasSuffix(name, ".whole") {
+				disks[name]++
+			}
+		}
+	}
+	if counts := slices.Sorted(maps.Values(disks)); len(counts) == 0 || counts[0] < 4 {
+		t.Errorf("the spools are on so many disks: %v", disks)
 	}
 }
 
@@ -221,13 +244,15 @@ func restoreTwice(t *testing.T, isCopied, isLater bool, wait time.Duration) (isS
 }
 
 // A depot that is slow to get the epoch has meanwhile joined the cut's changes with later ones. Its search then misses
-// the dropped values that have since been overwritten, so custodians list them all.
+// the tail's dropped values that have since been overwritten, so custodians list them all.
 func TestADepotThatHasWrittenMuchSinceTheCutListsJustWhatAQuickOneWould(t *testing.T) {
-	c, stayer, _ := rivalsWith(t, func(i int, d *depot) {
+	c, stayer, returner := rivalsWith(t, func(i int, d *depot) {
 		if i == 1 {
 			d.overlay.MemtableChanges = 200
 		}
 	})
+	stayer.setStatus("rewritten", "beaten in the tail")
+	returner.setStatus("rewritten", "wins again")
 	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
 	c.world.Isolate(stayer.node)
 	stayer.setStatus("rewritten", "after the cut")

@@ -49,7 +49,9 @@ type epochs struct {
 const (
 	// sourcesAnswerWithin is how long a node with neighbours keeps to an overtaken fetch that none of them can serve.
 	sourcesAnswerWithin = 5 * time.Second
-	longestLeeway       = 30 * 24 * time.Hour
+	// A fetch that has lasted longFetch, and is over half done, is finished. To turn would leave the view as old for minutes more.
+	longFetch     = 30 * time.Second
+	longestLeeway = 30 * 24 * time.Hour
 )
 
 // newest is the latest epoch known to be committed.
@@ -82,7 +84,7 @@ func (r *Replica) advance() {
 		}
 	case r.epochs.unreadable != "":
 		// Only an upgrade can help.
-	case !r.chores.superblock.ready(r), r.chores.sweep.running:
+	case !r.chores.superblock.ready(r), r.chores.sweep.running, r.leaf != nil && r.leaf.guessFold.running:
 		// The disk is busy with what must come first.
 	case target != r.epoch && r.skipsParent():
 		// Its successor is expected.
@@ -94,6 +96,8 @@ func (r *Replica) advance() {
 		// The rest of its changes are on their way.
 	case r.epochs.fetching && (r.rejoin.Target() == target || r.worthFinishing()):
 		// The present fetch goes on.
+	case r.epoch.Number < r.rejoin.Recalled().Number && r.rejoin.Recalled().Number < target.Number:
+		r.finishRecalled()
 	default:
 		r.fetchCommitted(target)
 	}
@@ -109,6 +113,7 @@ func (r *Replica) fetchCommitted(target epoch.ID) {
 	r.fetch(target, func(snap *snapshot.Snapshot, err error) {
 		r.epochs.fetching = false
 		switch {
+		case r.leaf.guesses(target, err):
 		case err != nil:
 			r.reject(target, err)
 		case r.lingers():
@@ -121,6 +126,16 @@ func (r *Replica) fetchCommitted(target epoch.ID) {
 	})
 }
 
+// finishRecalled goes back to the ranges that the last process had in part. They will be a base for the newest epoch's, and theirs is never adopted.
+func (r *Replica) finishRecalled() {
+	r.epochs.fetching = true
+	r.fetch(r.rejoin.Recalled(), func(snap *snapshot.Snapshot, err error) {
+		if r.epochs.fetching = false; err == nil {
+			snap.Close()
+		}
+	})
+}
+
 // worthFinishing decides whether to go on with a fetch that a newer epoch has overtaken.
 // The ranges that it has verified count toward the newer epoch, so turning usually wastes
 // little. But the fetch may consist of a few large pieces, none of them complete.
@@ -129,11 +144,11 @@ func (r *Replica) worthFinishing() bool {
 		return false
 	}
 	p := r.rejoin.Progress()
-	nearlyDone := p.Phase == rejoin.Finishing
+	nearlyDone := p.Phase == rejoin.Finishing || p.Elapsed > longFetch && 0 < p.Left && p.Left < p.Elapsed
 	// After an outage, its sources need a moment to say that they still have it.
 	withinLeeway := p.Elapsed < r.epochs.leeway && r.host.Now().Sub(r.epochs.hopefulAt) < sourcesAnswerWithin
 	wouldWasteMuch := 4*p.BytesUnverified > p.BytesFetched
-	return withinLeeway || r.rejoin.Promising() && (nearlyDone || wouldWasteMuch)
+	return withinLeeway || r.rejoin.Promising() && (nearlyDone || wouldWasteMuch) || r.rejoin.WindDown()
 }
 
 func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {
@@ -144,14 +159,21 @@ func (r *Replica) fetch(id epoch.ID, done func(*snapshot.Snapshot, error)) {
 	if parent := r.absence.parent; parent != nil && parent.ID().Number < id.Number {
 		base = parent
 	}
+	guesses := r.leaf.wantsToGuess(id)
+	if guesses {
+		r.rejoin.ManifestFirst(r.epoch)
+	}
 	r.rejoin.Fetch(id, base, func(m *snapshot.Manifest) error {
 		err := vet(r.manifest, m, r.cfg.Follow)
+		if err == nil && guesses {
+			return errGuessFirst{m}
+		}
 		if err == nil && id == r.newest() {
 			r.absence.sighted, r.absence.sightedID = m, id
 		}
 		return err
 	}, done)
-	if m := r.homecoming.ManifestOf(id); m != nil || r.homecoming.Step() != "" && id != r.newest() {
+	if m := r.homecoming.ManifestOf(id); m != nil || (r.homecoming.Step() != "" || id == r.homecoming.Joining()) && id != r.newest() {
 		r.rejoin.FromShards(m)
 	}
 }
@@ -281,6 +303,7 @@ func (r *Replica) afterNewEpoch(folded bool) {
 	folded = folded && parent != nil && parent.Format == r.manifest.Format // a new format may read any document differently
 	r.observeHomecoming()
 	r.chores.swapped()
+	r.files.keep.TouchAll()
 	r.tidying.swapped(r.epoch, r.host.Now())
 	r.tellWatchers(folded)
 }

@@ -122,3 +122,56 @@ func TestASlowFoldIsOvertakenBeforeTheCommit(t *testing.T) {
 		}
 	}
 }
+
+// slowEverywhere has every fold take two minutes, and waits until that is shared out.
+func slowEverywhere(c *comeback) (parent epoch.ID, answer *epoch.ID) {
+	for _, d := range c.stayers {
+		d.foldTakes = 2 * time.Minute
+	}
+	owner, answer := c.stayers[0], new(epoch.ID)
+	owner.Compact(func(id epoch.ID, _ error) { *answer = id })
+	c.world.Await("a shard is folded", 10*time.Second, c.stayers[:1], func(*depot) bool { return c.total().Shards > 0 })
+	return owner.epoch, answer
+}
+
+func TestAFoldThatIsSlowEverywhereIsSharedOut(t *testing.T) {
+	for _, who := range []string{"nobody", "owner", "folder"} {
+		t.Run(who+" dies", func(t *testing.T) {
+			c := newComeback(t, 9, 0, nil).part(false)
+			parent, _ := slowEverywhere(c)
+			left, within := c.all, 5*time.Second
+			if victim := map[string]*depot{"owner": c.all[0], "folder": c.all[4]}[who]; victim != nil {
+				victim.node.Crash()
+				left, within = c.without(victim), 3*time.Minute
+			}
+			c.world.Await("the epoch is committed", within, left, func(d *depot) bool { return d.epoch.Number > parent.Number })
+			c.converge(left, len(c.all))
+		})
+	}
+}
+
+func TestAFewSlowFoldsAreNotSharedOut(t *testing.T) {
+	c := newComeback(t, 9, 0, nil).part(false)
+	for i, d := range c.all {
+		if i < 2 {
+			d.foldTakes = 2 * time.Minute
+		}
+	}
+	if c.all[0].compactNow(); c.total().Shards > 0 || c.all[2].Stats().Rejoin.Fetches > 1 {
+		t.Errorf("%+v", c.total())
+	}
+}
+
+func TestAHomecomingTakesThePlaceOfAFoldThatIsSharedOut(t *testing.T) {
+	c := newComeback(t, 9, 3, nil).part(false)
+	for _, d := range c.stayers {
+		d.busyFor = 6 * time.Second // which holds its candidate up
+	}
+	parent, answer := slowEverywhere(c)
+	c.endBusySpell()
+	c.healUntil(homecomingSteps["handed in"])
+	c.converge(c.all, len(c.all))
+	if c.wantBundled(); c.stayers[0].epoch != *answer || answer.Number != parent.Number+1 {
+		t.Errorf("the swarm went from epoch %s to %s, and the operator was told of %s", parent, c.stayers[0].epoch, answer)
+	}
+}

@@ -112,16 +112,22 @@ func TestAClockThatIsOffByUnderARoundTripShortensNoHold(t *testing.T) {
 
 func TestNoClaimIsAnsweredWithinTheUncertaintyOfADeadline(t *testing.T) {
 	t.Parallel()
-	s := overSatellites(t, 2)
-	a := s[0]
-	var slept time.Duration
-	a.sleep = func(d time.Duration) { slept += max(d, 0) }
-	a.restartOn(a.disk)
-	setClocks(-200*time.Millisecond, s[1]) // which no reading can prove
-	ends := s[1].holdFor(4 * time.Second)
-	a.world.Run(ends.Sub(a.node.Now()) - 150*time.Millisecond)
-	must(t, a.claimHold("1m"))
-	if answered := a.node.Now().Add(slept); answered.Before(ends) || slept > time.Second {
-		t.Errorf("the claim waits %v, and is answered %v before the hold's end", slept, ends.Sub(answered))
+	// A reading that is sent twice is less certain by a round trip.
+	for loss, longestWait := range map[float64]time.Duration{0: time.Second, simnet.GEO.Loss: time.Second + 2*simnet.GEO.Delay} {
+		t.Run(fmt.Sprint(loss), func(t *testing.T) {
+			s := overSatellites(t, 2)
+			a := s[0]
+			s[0].node.Path.Loss, s[1].node.Path.Loss = loss, loss
+			var slept time.Duration
+			a.sleep = func(d time.Duration) { slept += max(d, 0) }
+			a.restartOn(a.disk)
+			setClocks(-200*time.Millisecond, s[1]) // which no reading can prove
+			ends := s[1].holdFor(4 * time.Second)
+			a.world.Run(ends.Sub(a.node.Now()) - 150*time.Millisecond)
+			must(t, a.claimHold("1m"))
+			if answered := a.node.Now().Add(slept); answered.Before(ends) || slept > longestWait {
+				t.Errorf("the claim waits %v, and is answered %v before the hold's end", slept, ends.Sub(answered))
+			}
+		})
 	}
 }

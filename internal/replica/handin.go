@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/handin"
+	"github.com/tidewater-freight/tideline/internal/protocol/opening"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/replica/plan"
 )
@@ -109,6 +110,8 @@ func (r handing) Took(run crdt.Span) {
 func (r *Replica) receiveChanges(link host.Link, body []byte) error {
 	switch {
 	case !r.mesh.IsNeighbour(link): // the relay says what is wrong
+	case opening.Owns(body):
+		return r.opening.Receive(link, body)
 	case handin.ForTaker(body):
 		return r.taker.Receive(link, body)
 	case handin.ForGiver(body):

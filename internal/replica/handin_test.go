@@ -77,6 +77,8 @@ func TestAHandInOutlivesItsTaker(t *testing.T) {
 	t.Parallel()
 	swarm, ship := shipBehind(t, 2*time.Minute)
 	ship.world.Heal()
+	ship.await("its opening is over", ship.rejoin.HasNeighbours)
+	ship.world.Run(host.TickEvery)
 	ship.increment("k")
 	ship.handsIn(swarm, 5*time.Second)
 	i := slices.IndexFunc(swarm, func(d *depot) bool { return d.taker.Parcels() > 0 })
@@ -215,5 +217,24 @@ func TestTheTimeLeftIsRightOnAThinLink(t *testing.T) {
 	ship.world.RunUntil(func() bool { return ship.epoch == swarm[0].epoch }, 2*time.Minute)
 	if took := ship.node.Now().Sub(at).Seconds(); said < took*0.7 || said > took*1.3 {
 		t.Errorf("it said %.0f s, and took %.0f", said, took)
+	}
+}
+
+// The depot that is left running is the control.
+func TestADepotThatKeepsRestartingHandsInItsBacklog(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		swarm, ship := shipBehind(t, 5*time.Minute)
+		ship.putPhotos(10, 40_000)
+		backlog := ship.store.Clock()
+		ship.world.Heal()
+		for range 15 {
+			if ship.world.Run(8 * time.Second); restarts {
+				ship.node.Kill()
+				ship.start()
+			}
+		}
+		if !swarm[0].store.Clock().Includes(backlog) {
+			t.Fatalf("after two minutes its backlog has not left (restarts: %v)", restarts)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/direct"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
@@ -19,6 +20,7 @@ import (
 )
 
 // stayersFirst is how long a depot that is not current waits before it leads a homecoming. Its call would be general, which costs more.
+// A weak one waits as long.
 const stayersFirst = 2 * time.Second
 
 // absence is what the node knows of its own time away.
@@ -72,10 +74,14 @@ func (r *Replica) tendHomecoming() {
 	if r.epochs.folding && r.compact.FoldsInVain() {
 		r.epochs.stopFold()
 	}
+	if !r.epochs.fetching && r.compact.GivesUpFetch(r.rejoin.Target()) {
+		r.rejoin.Cancel()
+	}
+	r.attendVote()
 	switch {
 	case !r.homecoming.WantsBallot() || !r.catchup.InMajority() || !r.catchup.Stage().CaughtUp():
 		a.unwantedAt = now
-	case r.state != api.StateCurrent:
+	case r.state != api.StateCurrent || r.homecoming.IsWeak():
 		r.compact.Convene(now.Sub(a.unwantedAt) - stayersFirst)
 	default:
 		r.compact.Convene(now.Sub(a.unwantedAt))
@@ -85,9 +91,16 @@ func (r *Replica) tendHomecoming() {
 func (r *Replica) observeHomecoming() {
 	f := homecoming.Facts{
 		Parent: r.newest(), Away: !r.absence.settled, InMajority: r.catchup.InMajority(), Current: r.state == api.StateCurrent,
-		Storm: r.epochs.storm, Imminent: r.compact.Imminent(), Advancing: r.compact.Advancing(),
+		Storm: r.epochs.storm, Imminent: r.compact.Imminent(), Advancing: r.compact.Advancing(), Spreading: r.compact.OthersAtWork(),
 	}
 	f.OnParent = f.Parent == r.epoch && r.manifest != nil
+	f.Upgraded = r.manifest != nil && !r.manifest.Format.Before(epoch.Format11)
+	if f.Folding = r.compact.Unhashed(); f.Folding != (paxos.ValueID{}) && r.epochs.race.ran >= judgeFoldAfter && !r.hasManyUndecided() { // every shard would judge them all
+		f.FoldLeft = r.epochs.race.foldLeft()
+	}
+	if r.cfg.Busy != nil {
+		f.BusyPercent = int(100 * r.cfg.Busy())
+	}
 	justMet := r.host.Now().Sub(r.staging.aloneAt) < plan.NewsWithin
 	f.Back = f.Away && (f.Parent != r.epoch || f.InMajority || justMet && r.hasCurrentNeighbour())
 	r.homecoming.Observe(f)
@@ -101,34 +114,22 @@ func (a *absence) keepParent(snap *snapshot.Snapshot) {
 }
 
 // lingers also goes on for as long as the node holds its backlog back, if a swap to the parent would first judge a great many claims.
-// It ends when the candidate wants this node's vote, which it can cast only on the parent.
+// It ends when the vote on the candidate has stalled, since on the parent this node can do more than accept.
 func (r *Replica) lingers() bool {
-	if id := r.homecoming.Candidate(); r.homecoming.Offering() && id != (epoch.ID{}) && r.holds(id) && (r.homecoming.VoteStalled() || r.tooFewStayed()) {
+	if id := r.homecoming.Candidate(); r.homecoming.Offering() && id != (epoch.ID{}) && r.holds(id) && r.homecoming.VoteStalled() {
 		return false
 	}
 	return r.homecoming.Lingers() || r.homecoming.Offering() && r.newest() != r.epoch && r.hasManyUndecided()
 }
 
-// tooFewStayed reports that half of the voters are known to be short of the parent, or to have gone silent since this node returned.
-// Those that it has yet to hear of do not count, since in a large swarm that is most.
-func (r *Replica) tooFewStayed() bool {
-	voters, unable := cmp.Or(r.absence.sighted, r.manifest).Voters, 0
-	for _, p := range r.mesh.Presence() {
-		if p.LastHeard.After(r.staging.aloneAt) && (!p.InTouch || p.EpochNumber < r.newest().Number) && epoch.Seat(voters, p.Name) >= 0 {
-			unable++
-		}
-	}
-	return 2*unable >= len(voters)
-}
-
 // skipsParent has a returner go straight to a homecoming's candidate, and reports whether the parent must wait.
-// A fetch of the parent that is half done is finished first, since that makes the next one smaller.
+// The parent's ranges that it has built serve as a base. For any other, one difference is less than two.
 func (r *Replica) skipsParent() bool {
 	if !r.lingers() {
 		return false
 	}
-	id, p := r.homecoming.Candidate(), r.rejoin.Progress()
-	if id == (epoch.ID{}) || r.epochs.fetching && 2*p.RangesDone > p.RangesTotal {
+	id := r.homecoming.Candidate()
+	if id == (epoch.ID{}) {
 		return r.holds(r.newest())
 	}
 	if id != r.absence.pursued {
@@ -197,15 +198,15 @@ func (r comingHome) Backlog() (b homecoming.Backlog, known bool) {
 	return b, own != nil
 }
 
-func (r comingHome) Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, error) {
+func (r comingHome) Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, []crdt.Span, error) {
 	return r.store.Weigh(ctx, after)
 }
 
 // Seal keeps sifts out, since they may take only what has never left the node.
-func (r comingHome) Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards) (bundle.Bundle, error) {
+func (r comingHome) Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards, read ...crdt.Span) (bundle.Bundle, error) {
 	r.sync.sifting.mu.Lock()
 	defer r.sync.sifting.mu.Unlock()
-	sealed, err := r.store.Seal(ctx, after, shards)
+	sealed, err := r.store.Seal(ctx, after, shards, read...)
 	if w := r.store.Writer(); sealed.Upto[w] > 0 {
 		r.store.NoteSent(clock.Dot{Writer: w, Seq: sealed.Upto[w]})
 	}
@@ -247,6 +248,12 @@ func (r comingHome) StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Sh
 	return r.store.StartJoin(parent, plan, shards)
 }
 
-func (r comingHome) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []bundle.ID) (homecoming.Shard, error) {
-	return r.openShard(parent, plan, keys, folders, bundles)
+func (r comingHome) OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, team homecoming.Team, bundles []bundle.ID) (homecoming.Shard, error) {
+	return r.openShard(parent, plan, keys, team, bundles)
+}
+
+func (r comingHome) ShardFolded() {
+	if r.rejoin.Target() == r.homecoming.Joining() {
+		r.rejoin.LookAgain()
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/protocol/compact"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
@@ -489,4 +490,99 @@ func TestAHomecomingFollowsAnEpochThatWasNamedBeforeTheReturn(t *testing.T) {
 	if c.wantBundled(); c.stayers[0].epoch.Number != parent.Number+2 {
 		t.Errorf("the swarm went from epoch %s to %s", parent, c.stayers[0].epoch)
 	}
+}
+
+func TestReturnersAcceptTheCandidateFromTheirOldEpoch(t *testing.T) {
+	c := newComeback(t, 7, 5, nil).part(false)
+	away, swaps := c.returners[0].epoch, c.returners[0].Stats().Swaps
+	c.healUntil(func(s homecoming.Stats) bool { return s.Bundles == 5 })
+	leader := c.leader()
+	leader.await("the cut is reviewed", func() bool { return leader.homecoming.Step() == api.HomecomingFolding })
+	slow := c.without(leader)[:2] // a quorum takes all seven, or else some returner
+	for _, d := range slow {
+		d.busyFor = time.Hour
+	}
+	c.world.Await("the others swap", 15*time.Second, c.without(slow...), func(d *depot) bool { return d.epoch.Number == away.Number+2 })
+	if c.wantBundled(); c.returners[0].Stats().Swaps != swaps+1 {
+		t.Error("a returner went by way of the parent")
+	}
+}
+
+// endBusySpell leaves the fetches of a candidate held up, but not the jobs that will serve the returners.
+func (c *comeback) endBusySpell() {
+	c.world.Run(1500 * time.Millisecond)
+	for _, d := range c.stayers {
+		d.busyFor = 0
+	}
+}
+
+func TestAHomecomingTakesThePlaceOfAnEpochThatTooFewHold(t *testing.T) {
+	c := newComeback(t, 9, 3, nil).part(false)
+	for i, d := range c.stayers {
+		if d.foldTakes, d.busyFor = 25*time.Second, 6*time.Second; i < 2 {
+			d.foldTakes, d.busyFor = 4*time.Second, 0
+		}
+	}
+	parent := c.stayers[0].epoch
+	c.stayers[0].Compact(func(epoch.ID, error) {})
+	c.stayers[0].await("a slow depot fetches", func() bool { return c.stayers[2].rejoin.Target().Number > parent.Number })
+	announced := c.stayers[2].rejoin.Target()
+	c.endBusySpell()
+	c.healUntil(func(s homecoming.Stats) bool { return s.Bundles > 0 })
+	for _, d := range c.stayers {
+		if d.rejoin.Target() == announced {
+			t.Errorf("%s still fetches the epoch that was outbid", d.node.Name)
+		}
+	}
+	c.world.Await("the homecoming is committed", 15*time.Second, c.returners, func(d *depot) bool { return d.epoch.Number > parent.Number })
+	c.converge(c.all, len(c.all))
+	if c.wantBundled(); c.stayers[0].epoch.Number != parent.Number+1 {
+		t.Errorf("the swarm went from epoch %s to %s", parent, c.stayers[0].epoch)
+	}
+}
+
+func TestAnAnnouncedEpochIsCommittedIfNobodyReturns(t *testing.T) {
+	for _, ownerDies := range []bool{false, true} {
+		t.Run(fmt.Sprint(ownerDies), func(t *testing.T) {
+			c := newComeback(t, 9, 3, nil).part(false)
+			for i, d := range c.stayers {
+				if d.foldTakes = 2 * time.Minute; i < 2 {
+					d.foldTakes = 4 * time.Second
+				}
+			}
+			owner, parent := c.stayers[0], c.stayers[0].epoch
+			owner.Compact(func(epoch.ID, error) {})
+			owner.await("a slow depot fetches", func() bool { return c.stayers[2].rejoin.Target().Number > parent.Number })
+			if phase := owner.compact.Status().Phase; phase != compact.Building {
+				t.Errorf("the vote is %s", phase)
+			}
+			if ownerDies {
+				owner.node.Crash()
+			}
+			c.world.Await("the epoch is committed", 25*time.Second, c.stayers[1:], func(d *depot) bool { return d.epoch.Number > parent.Number })
+		})
+	}
+}
+
+func TestADepotThatWasCutOffOffersWithoutReadingItsBacklog(t *testing.T) {
+	c := newComeback(t, 7, 3, nil).part(false)
+	d := c.returners[0]
+	d.jobsHang = true
+	c.world.Heal()
+	c.world.Await("it offers", 3*time.Second, []*depot{d}, func(d *depot) bool { return d.homecoming.BacklogTakes() > 0 })
+}
+
+func TestTheCutHasABundleWhoseDepotLosesAllItsNeighbours(t *testing.T) {
+	onlySevenHubs := func(i int, d *depot) { d.node.DialOnly = i >= 7 }
+	c := newComeback(t, 12, 3, onlySevenHubs).part(false)
+	lone := c.returners[0]
+	c.world.Heal()
+	lone.await("it has heard the call", func() bool { return lone.homecoming.Step() == api.HomecomingHandingIn })
+	for _, n := range lone.mesh.Neighbours() {
+		lone.silentLinks = append(lone.silentLinks, n.Link)
+	}
+	c.healUntil(homecomingSteps["folding"])
+	lone.silentLinks = nil
+	c.converge(c.all, len(c.all))
+	c.wantBundled()
 }

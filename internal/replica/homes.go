@@ -40,6 +40,13 @@ func (r *Replica) openHomes() (err error) {
 		InTouch: func(depot string) bool {
 			return r.company.InTouch(depot) || r.members.IsLeaf(depot) && r.leaf == nil && r.upstream.mayReach(depot)
 		},
+		IsAwayLeaf: func(name string) bool { return r.leaf == nil && r.members.IsLeaf(name) && r.fleet.IsAway(name) },
+		AwayHomes: func() []string {
+			if r.leaf != nil {
+				return nil
+			}
+			return r.fleet.AwayHomes()
+		},
 		Removed:  r.members.Removed,
 		WriterOf: func(depot string) clock.WriterID { return clock.WriterID(r.members.List().Find(depot).Writer) },
 		Accepts:  handing{r}.Accepts,

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
+	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
@@ -49,6 +50,8 @@ type keptShard struct {
 	*store.Shard
 	keeper *lapsed.Keeper
 	id     lapsed.ID
+	// mayDrop is false for an ordinary plan, since no later manifest would say whether its spools are wanted.
+	mayDrop bool
 	// folding is held by an answer. failed is why the fold's spool could not be finished, which no later answer can mend.
 	folding sync.Mutex
 	failed  error
@@ -59,19 +62,16 @@ type keptShard struct {
 	safe   bool
 }
 
-// openShard takes the names of all the shard's folders, in an order that they share.
-func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []bundle.ID) (*keptShard, error) {
-	if len(plan.Dropping) == 0 { // no later manifest would say whether its spools are wanted
-		return nil, errors.New("the plan names no backlog")
-	}
+// openShard takes the shard's team, in an order that its folders share.
+func (r *Replica) openShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, team homecoming.Team, bundles []bundle.ID) (*keptShard, error) {
 	s, err := r.store.OpenShard(parent, plan, keys, bundles...)
 	id, began := lapsed.ShardID(parent.Number+1, plan, keys.From, keys.To), r.host.Now()
-	return &keptShard{Shard: s, keeper: r.lapsed, id: id, folded: func(spool *lapsed.Spool) func() bool {
-		return r.lapsed.ShardFolded(spool, id, folders, r.host.Now().Sub(began))
+	return &keptShard{Shard: s, keeper: r.lapsed, id: id, mayDrop: len(plan.Dropping) > 0, folded: func(spool *lapsed.Spool) func() bool {
+		return r.lapsed.ShardFolded(spool, id, team.Folders, team.Keepers, r.host.Now().Sub(began))
 	}}, err
 }
 
-// Answer is [store.Shard.Answer]. No answer may be used until the shard is [keptShard.Safe].
+// Answer is [store.Shard.Answer]. No hash may be proposed by an answer until the shard is [keptShard.Safe].
 func (s *keptShard) Answer(ctx context.Context, question []byte) ([]byte, error) {
 	s.folding.Lock()
 	defer s.folding.Unlock()
@@ -80,7 +80,10 @@ func (s *keptShard) Answer(ctx context.Context, question []byte) ([]byte, error)
 		if survey, err := s.Shard.Answer(ctx, store.FirstOf(question), spool); err != nil || !s.Folded() {
 			return survey, spool.End(s.id, err)
 		}
-		if s.failed = spool.End(s.id, nil); s.failed == nil {
+		if !s.mayDrop && !spool.IsEmpty() {
+			s.failed = errors.New("values have lapsed, which only a whole fold can keep")
+		}
+		if s.failed = spool.End(s.id, s.failed); s.failed == nil {
 			s.spool.Store(spool)
 		}
 	}
@@ -119,6 +122,7 @@ func (r lapsing) Ask(depot string, request []byte, wait time.Duration, done func
 
 func (r lapsing) Epoch() (epoch.ID, *snapshot.Manifest) { return r.epoch, r.manifest }
 func (r lapsing) Proposed(id epoch.ID) bool             { return r.compact.Needs(id) || r.newest() == id }
+func (r lapsing) OthersFold() bool                      { return r.compact.OthersAtWork() }
 func (r lapsing) InMajority() bool                      { return r.inMajority() }
 func (r lapsing) Kept(owner string) bool                { return r.aside.Kept(listOf(owner)) }
 

@@ -46,6 +46,7 @@ type leafing struct {
 	homesAt time.Time // see [leafing.hurryForHomes]
 	entrance
 	following
+	guessing
 	tokens     tokenDoubt
 	unbudgeted bool // see [Replica.LiftBudget]
 
@@ -67,6 +68,7 @@ func (r *Replica) becomeLeaf() {
 		opts.Pace = leaf.DefaultPartialPace
 	}
 	l.Client = leaf.NewClient(r.host, opts, l, r.newSink(), r.log)
+	l.Outlast(r.transfer.Disk)
 	if l.loadAge(); r.holder != nil {
 		l.forwarder = l.newForwarder()
 	}
@@ -103,12 +105,14 @@ func (l *leafing) tick() {
 	r.homes.Tick()
 	l.hurryForHomes()
 	r.reporter.Tick()
+	r.tendFiles()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	if r.holder != nil {
 		l.followHolder()
 	} else {
 		r.advance()
+		l.tendGuess()
 	}
 	r.members.Tick(false)
 	r.tendClock()
@@ -119,6 +123,7 @@ func (l *leafing) tick() {
 	l.saveAge()
 	r.saveOrigin()
 	r.updateState()
+	l.tellFleet()
 	r.transfer.Uplink.Serve()
 }
 
@@ -160,6 +165,12 @@ func (l *leafing) Self() leaf.Self {
 		Joining: behind != nil || r.damaged() || l.unbudgeted || r.cfg.Follow.leadsFrom(r.manifest),
 		Midway:  r.giver.IsMidway(), Alarms: l.alarms, Bans: r.heard.Bans(),
 	}
+}
+
+// Owes implements [leaf.Node].
+func (l *leafing) Owes() bool {
+	unsent, _ := l.r.Unsent()
+	return unsent > 0
 }
 
 // Follows implements [leaf.Node].

@@ -26,7 +26,7 @@ func (r *Replica) openLists(sc *store.Config) (err error) {
 func (r *Replica) attachLists() {
 	r.aside.Attach(aside.Node{
 		Store: r.store, Members: r.holders,
-		State: func() string { return r.state }, IsLeaf: r.cfg.isLeaf(),
+		State: func() string { return r.state }, IsLeaf: r.cfg.isLeaf(), Rushed: r.isAmidAReturn,
 		Ask: func(depot string, request []byte, wait time.Duration, done func([]byte, error)) {
 			r.ask.Ask(depot, append([]byte{askAside}, request...), wait, done)
 		},

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/files"
 	"github.com/tidewater-freight/tideline/internal/replica/membership"
 )
 
@@ -24,6 +25,7 @@ func (r *Replica) newMembers() *membership.Members {
 }
 
 func (r *Replica) rosterChanged() {
+	r.files.keep.SetSites(files.SitesOf(r.members.List()))
 	r.clock.SetAlone(r.members.Alone())
 	r.front.SetTokenCuts(r.members.List().TokenCuts())
 	r.upstream.bans = bansOf(r.members.List())

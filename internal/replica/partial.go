@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
+	"github.com/tidewater-freight/tideline/internal/protocol/keep"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/protocol/partial"
 	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
@@ -21,6 +22,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/rules"
 	"github.com/tidewater-freight/tideline/internal/storage/extract"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 // A partial leaf is a leaf whose updates, epochs included, go to an [extract.Holder]. This file has what else differs, at both ends of its link.
@@ -58,8 +60,9 @@ type following struct {
 	refills uint64 // see [extract.Holder.Refills]
 	// These are when it last asked for a refill, because of damage and of new prefixes.
 	damageAt, hurriedAt time.Time
-	// expected is the number of the update that is to name every writer.
-	expected  uint64
+	// lookedAt is when it last looked for changes that it expects, and expects says that there were new ones.
+	lookedAt  time.Time
+	expects   bool
 	forwarder *proxy.Forwarder
 	// needed are the changes that it has pledged for the sake of its own puts.
 	needed []clock.Dot
@@ -82,6 +85,12 @@ func (l *leafing) followHolder() {
 		l.hurriedAt = r.host.Now()
 		l.Hurry()
 	}
+	if now := r.host.Now(); now.Sub(l.lookedAt) > refillEvery { // most come with their rows, unasked
+		expected := l.expects
+		if l.lookedAt, l.expects = now, r.holder.ExpectsMore(); expected && l.expects {
+			l.Moved()
+		}
+	}
 	l.pledgeNeeds()
 	l.forwarder.Tick()
 	refills := r.holder.Refills()
@@ -91,6 +100,7 @@ func (l *leafing) followHolder() {
 	l.refills = refills
 	r.members.Touch()
 	r.homes.Refilled()
+	r.files.keep.TouchAll()
 	if id, _ := r.store.Epoch(); id != r.epoch {
 		r.stats.Swaps++
 		r.log.Info("swapped to an epoch", "epoch", id, "from", r.epoch)
@@ -98,11 +108,10 @@ func (l *leafing) followHolder() {
 	}
 }
 
-// ExpectOthers is for a client that waits for other writers' changes. A partial leaf hears of those that have none of its keys only if it asks.
+// ExpectOthers is for a client that has looked in vain for other writers' changes. A partial leaf hears of those that have none of its keys only if it asks.
 func (r *Replica) ExpectOthers() {
-	if l := r.leaf; l.expected <= l.Updates() {
-		l.expected = l.Updates() + 1
-		l.Moved()
+	if r.holder != nil && r.holder.ExpectsMore() {
+		r.leaf.Moved()
 	}
 }
 
@@ -152,14 +161,16 @@ func (u *upstream) failed(link host.Link, err error) {
 	}
 }
 
-// screenOf lets only the requests of homes, forwarded writes and word of its rules cross a partial leaf's link. The others would tell it of other keys.
+// screenOf lets only the requests of homes, forwarded writes, its own keys' files and word of its rules cross a partial leaf's link. The others would tell it of other keys.
 func screenOf(name string, keys share.Share) *ask.Screen {
-	return &ask.Screen{Answer: home.ScreenAnswer, Request: func(request []byte, isLeafs bool) (screened []byte) {
+	return &ask.Screen{Answer: home.ScreenAnswer, Opaque: askKeep, Request: func(request []byte, isLeafs bool) (screened []byte) {
 		switch kind, rest := request[0], request[1:]; {
 		case kind == askHome:
 			screened = home.ScreenRequest(keys, rest)
 		case kind == askProxy && isLeafs:
 			screened = proxy.Screen(name, keys, rest)
+		case kind == askKeep && keep.Screen(rest, name, isLeafs, func(upload string) bool { return keys.Read.Has(view.FileKey(upload)) }):
+			screened = rest
 		case kind == askRules && isLeafs:
 			screened = rules.Screen(name, rest)
 		}

@@ -88,19 +88,15 @@ func TestAFirstFetchGoesOnAfterLongOutagesAndRestarts(t *testing.T) {
 	swarm[0].compactNow()
 	ship.onShipsLink()
 	ship.restartOn(memfs.New(2))
-	// A restart takes the ranges that have come only in part, and nothing else.
-	before, restarts, unverified := ship.node.Received.Total(), 0, int64(0)
+	before, restarts := ship.node.Received.Total(), 0
 	ship.blink(time.Minute, 2*time.Minute, 7, func() bool {
 		if restarts == 0 && ship.rejoin.Progress().RangesDone > 0 {
 			restarts++
-			ship.world.After(time.Second, func() {
-				unverified = ship.rejoin.Progress().BytesUnverified
-				ship.restartOn(ship.disk)
-			})
+			ship.world.After(time.Second, func() { ship.restartOn(ship.disk) })
 		}
 		return ship.epoch == swarm[0].epoch
 	})
-	if got := ship.node.Received.Total() - before; got > 4*backlogBytes*11/10+unverified {
+	if got := ship.node.Received.Total() - before; got > 4*backlogBytes*11/10+unsavedBytes {
 		t.Errorf("it received %d bytes for a snapshot of %d", got, 4*backlogBytes)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
-	"github.com/tidewater-freight/tideline/internal/protocol/compact"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 )
@@ -42,13 +41,13 @@ func (c *race) foldLeft() time.Duration {
 }
 
 // FoldIsSlow stays true for the rest of the fold.
-func (r candidates) FoldIsSlow() bool {
+func (r candidates) FoldIsSlow(limit time.Duration) bool {
 	c, now := &r.epochs.race, r.host.Now()
 	if !r.epochs.folding {
 		return false
 	}
 	if c.slowAt.IsZero() {
-		if c.ran < judgeFoldAfter || c.foldLeft() <= compact.FoldPatience {
+		if c.ran < judgeFoldAfter || c.foldLeft() <= limit {
 			return false
 		}
 		c.slowAt = now

@@ -38,7 +38,8 @@ type straggling struct {
 	unpin   func()
 	folding bool
 	// outrun lasts from a fetch that was slower than the swarm, until one is not, or the node is current.
-	outrun api.Alarm
+	outrun  api.Alarm
+	pursuit pursuit
 }
 
 func (r *Replica) tendStraggling() {

@@ -6,11 +6,14 @@
 //	compact  agrees on the next epoch, which every node folds for itself
 //	rejoin   fetches an epoch that this node could not fold
 //	handin   takes this node's own changes to the swarm meanwhile
+//	opening  starts both with the first hello
 //	homecoming folds a large return once, in shards
 //	aside    keeps the values that have left the documents
 //	lapsed   brings it those that deadlines take
 //	home     gives final answers for the zones whose home this is, and asks for the others'
+//	keep     brings files' bytes to their keepers, and to whoever asks
 //	rules    tells the swarm which rules this site enforces
+//	fleet    tells every full node how each site is
 //	leaf     serves leaves, or on a leaf stands in for the first three
 //	losses   tells the swarm of own writes that damage took, and gives them up
 //	revoked  hears of revoked tokens, while the node takes no changes
@@ -65,10 +68,13 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
+	"github.com/tidewater-freight/tideline/internal/protocol/opening"
 	"github.com/tidewater-freight/tideline/internal/protocol/rejoin"
 	"github.com/tidewater-freight/tideline/internal/protocol/relay"
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/fleet"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/losses"
@@ -79,6 +85,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/rules"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
+	"github.com/tidewater-freight/tideline/internal/storage/blob"
 	"github.com/tidewater-freight/tideline/internal/storage/extract"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -91,6 +98,9 @@ type Config struct {
 	Advertise string
 	Seeds     []string
 	NoVote    bool // explained at its flag, in cli/serve.go
+	// Keeper offers to keep files. FileCacheBytes is [keep.Config.CacheBytes].
+	Keeper         bool
+	FileCacheBytes int64
 	// Serial, if set, returns that of the node's present certificate. It is called on any goroutine.
 	Serial func() string
 	// Leaf makes the node one, if it names an upstream.
@@ -100,6 +110,8 @@ type Config struct {
 	// Share is the keys that its certificate allows. Extracts is for tests, at either end of a partial leaf's link.
 	Share    share.Share
 	Extracts extract.Sizes
+	// GuessEagerly is for tests too. It has a leaf with every key fold each epoch first, however short its changes are.
+	GuessEagerly bool
 	// JoinWithoutMajority lets an empty disk serve, marked stale, once it is level with
 	// any neighbour that serves; and a restored one also if none is on the newest epoch. It may then lack committed writes,
 	// which is why it is off. Turn it on to open a backup by itself, or to replace a disk in a swarm of two voters.
@@ -126,6 +138,8 @@ type Config struct {
 	RanSinceCopied bool
 	// Cores is how many the node may use. With the uplink, it sets how many depots a hub serves.
 	Cores int
+	// Busy, if set, is the part of its time that the loop has lately taken.
+	Busy func() float64
 	// Machine, if set, is for the node's listing. It is called on the loop.
 	Machine func() roster.Machine
 	// MaxUndecided, if not zero, is how many undecided transactions bring an epoch forward.
@@ -170,6 +184,7 @@ type Replica struct {
 	rejoin   *rejoin.Rejoin
 	giver    *handin.Giver
 	taker    *handin.Taker
+	opening  *opening.Opening
 	transfer *transfer.Transfer
 	copies   *copies.Copies
 	ask      *ask.Ask
@@ -177,6 +192,7 @@ type Replica struct {
 	lapsed   *lapsed.Keeper
 	homes    *home.Homes
 	reporter *rules.Reporter
+	fleet    reporting
 	catchup  *catchup.Tracker
 	revoked  *revoked.Check
 	heard    *revoked.Record
@@ -207,6 +223,7 @@ type Replica struct {
 	spreads        []*spread
 	chores         chores
 	tidying        tidying
+	files          filing
 	spending       spending
 	startedAt      time.Time
 	clock          *walltime.Clock
@@ -237,8 +254,8 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	sc.IsLeaf = cfg.isLeaf()
 	sc.Applied, sc.Ingesting, sc.Rejudged, sc.Wall = r.applied, r.ingesting, r.rejudged, r.TimeOfDay
 
-	err := cmp.Or(r.openLists(&sc), r.openLapsed())
-	if err != nil {
+	blobs, err := blob.Open(sc.FS)
+	if err = cmp.Or(err, r.openLists(&sc), r.openLapsed()); err != nil {
 		return nil, err
 	}
 	if err = r.openStore(ctx, sc); err != nil {
@@ -254,7 +271,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	if tc.ShortQueues = cfg.isLeaf(); cfg.isLeaf() && cfg.DownlinkBytesPerSec < fastLeafBytesPerSec {
 		tc.BlockBytes = cmp.Or(tc.BlockBytes, leafBlockBytes)
 	}
-	tc.Log = sc.Log
+	tc.Log, tc.Disk = sc.Log, resume.Open(h, sc.FS, sc.Log)
 	r.transfer = transfer.New(h, tc)
 	r.ask = r.newAsk()
 	r.homecoming = r.newHomecoming()
@@ -262,7 +279,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	if err = cmp.Or(cfg.Follow.admits(manifest, cfg.isLeaf()), r.openHomes()); err == nil {
 		r.compact, err = compact.New(h, compact.Config{
 			Name: sc.Name, Writer: sc.Writer, Every: cfg.CompactEvery, Wall: cfg.Store.Wall, Log: sc.Log, AnyBehind: r.anyBehind,
-			MayDiffer: r.losses.MayFoldDifferently, Sharing: r.homecoming, SparedFrom: r.clock.SparedFrom,
+			MayDiffer: r.losses.MayFoldDifferently, Sharing: r.homecoming, SparedFrom: r.clock.SparedFrom, Absent: r.absences, Genesis: func() epoch.Hash { return r.manifest.Genesis },
 		}, r.store.Timed(sc.FS), candidates{r, r.members})
 	}
 	if err != nil {
@@ -275,20 +292,24 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	rc.Log = sc.Log
 	rc.Streaming = r.sync.streaming
 	rc.HasHandedIn = r.hasHandedIn
+	rc.OneCore, rc.AwaitsProcessor = cfg.Cores <= 1, r.awaitsProcessor
 	rc.AllSilent = func() bool { return r.mesh.AllSilent() }
 	r.relay = relay.New(h, rc, &r.sync, r.transfer)
 	r.giver, r.taker = handin.NewGiver(h, handing{r}, r.transfer.Uplink, sc.Log), handin.NewTaker(h, handing{r}, sc.Log)
+	r.taker.Outlast(tc.Disk)
+	r.opening = opening.New(h, opener{handing{r}})
 	r.mesh = mesh.New(h, mesh.Config{
 		Name: sc.Name, Advertise: cfg.Advertise, Seeds: cfg.Seeds,
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, Cores: cfg.Cores, Wall: cfg.Store.Wall,
 		ClockRight: func() bool { return r.clock.Read().Wall.Right }, ClockSure: func() bool { return r.clock.Read().Wall.Sure },
 		ClockCorrection: func() time.Duration { return r.clock.Read().Correction }, ClockLeaps: r.clock.Leaps,
-		Trails: func(link host.Link) bool { return r.catchup.Trails(link) }, Log: sc.Log,
+		Trails: func(link host.Link) bool { return r.catchup.Trails(link) }, Open: r.opening.Open, Log: sc.Log,
 	}, neighbours{r})
 	r.rejoin = rejoin.New(h, rejoin.Config{
 		RoundTrip: r.mesh.RoundTrip,
 		Holders:   r.mesh.Holders,
 		CheckRoom: func(bytes int64) error { return vfs.CheckRoom(sc.FS, bytes) },
+		Tail:      r.store.Tail,
 		Log:       sc.Log,
 	}, r.store.Shelf(), r.transfer)
 	r.catchup = catchup.New(h, catchup.Config{
@@ -301,6 +322,8 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 		r.upstream.open(r)
 	}
 	r.reporter = r.newReporter()
+	r.openFleet()
+	r.openFiles(blobs)
 	r.sync.may = r.may
 	r.sync.judged = r.relay.NoteApplied
 
@@ -328,12 +351,18 @@ func (r *Replica) Front() *front.Front { return r.front }
 // Close releases the disk. The loop and its jobs must have ended.
 func (r *Replica) Close() error {
 	r.rejoin.Close()
+	r.files.keep.Close()
+	r.transfer.Disk.Close()
 	r.relay.Release()
 	r.homecoming.Close()
 	r.absence.keepParent(nil)
+	if r.leaf != nil {
+		r.leaf.dropGuess()
+	}
 	r.epochs.lastFolding.Close()
 	r.epochs.reserved.Close()
 	_ = r.store.CloseTotals() // the next start has a new writer, which cannot. Left open, they only take room
+	r.closeFleet()
 	r.clock.Close()
 	return r.closeStore()
 }
@@ -357,6 +386,7 @@ func (r *Replica) Tick() {
 		r.giver.Tick()
 	}
 	r.taker.Tick()
+	r.opening.Tick()
 	r.tendStraggling()
 	r.relay.Tick()
 	if hung := r.store.Hung(); hung != nil { // no epoch can be adopted here
@@ -373,6 +403,7 @@ func (r *Replica) Tick() {
 	r.lapsed.Tick()
 	r.homes.Tick()
 	r.reporter.Tick()
+	r.tendFiles()
 	r.ask.Tick()
 	r.rejoin.Tick()
 	r.advance()
@@ -388,6 +419,7 @@ func (r *Replica) Tick() {
 	r.updateState()
 	r.noteStage()
 	r.upstream.tick()
+	r.fleet.Tick()
 	r.transfer.Uplink.Serve()
 }
 
@@ -395,10 +427,13 @@ func (r *Replica) Tick() {
 func (r *Replica) LinkUp(link host.Link, peer host.Peer) {
 	r.links[link] = peer
 	switch {
+	case r.leaf != nil && r.ask.LinkUp(link):
 	case peer.Class == host.Leaf || r.leaf != nil:
 		r.leafEnd.LinkUp(link, peer)
 	case peer.Class == host.Live:
 		r.mesh.LinkUp(link, peer)
+	case r.mesh.Admits(peer) && r.files.keep.Links.Owns(link):
+		r.files.keep.Links.LinkUp(link, peer)
 	case r.mesh.Admits(peer):
 		if !r.ask.LinkUp(link) {
 			r.bulkLinkUp(link, peer)
@@ -414,6 +449,7 @@ func (r *Replica) LinkDown(link host.Link) {
 	r.leafEnd.LinkDown(link)
 	r.mesh.LinkDown(link)
 	r.ask.LinkDown(link)
+	r.files.keep.Links.LinkDown(link)
 	r.rejoin.LinkDown(link)
 	r.homecoming.Links.LinkDown(link)
 }
@@ -429,13 +465,18 @@ func (r *Replica) Receive(link host.Link, frame host.Frame) {
 
 func (r *Replica) route(link host.Link, frame host.Frame) error {
 	peer := r.links[link]
-	if peer.Class == host.Leaf {
+	if peer.Class == host.Leaf && r.ask.IsBypass(link, frame) {
+		return r.receiveApart(link, frame)
+	} else if peer.Class == host.Leaf {
 		return r.leafEnd.route(link, frame)
+	}
+	if peer.Class == host.Bulk && r.mesh.Admits(peer) && r.isForKeep(link, frame) {
+		return r.files.keep.Receive(link, frame)
 	}
 	if peer.Class == host.Bulk && r.ask.IsBypass(link, frame) {
 		r.rejoin.LinkDown(link) // which may have taken it for a fetcher's
 		r.homecoming.Links.Release(link)
-		return r.ask.ReceiveByBypass(link, peer.Name, frame)
+		return r.ask.ReceiveByBypass(link, peer, frame)
 	}
 	if peer.Class == host.Bulk && frame.Topic != host.TopicRejoin && frame.Topic != host.TopicHomecoming {
 		return errMisplaced(frame)
@@ -452,7 +493,9 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 		r.mesh.Heard(link)
 		return r.compact.Receive(link, frame.Body)
 	case host.TopicJoin:
-		r.mesh.Heard(link)
+		if r.mesh.Heard(link); fleet.Owns(frame) {
+			return r.fleet.Receive(link, frame.Body)
+		}
 		return r.receiveJoin(link, frame.Body)
 	case host.TopicRejoin, host.TopicHomecoming:
 		if !r.mesh.Admits(peer) {
@@ -462,6 +505,7 @@ func (r *Replica) route(link host.Link, frame host.Frame) error {
 		if frame.Topic == host.TopicHomecoming {
 			return r.receiveHomecoming(link, frame.Body)
 		}
+		defer r.fetchAtOnce(link)
 		return r.receiveRejoin(link, frame.Body)
 	}
 	return fmt.Errorf("unknown topic %d", frame.Topic)
@@ -482,6 +526,7 @@ func (r neighbours) NeighbourChanged(n mesh.Neighbour) {
 	if n.Epoch.Number > 0 {
 		r.members.Meet(n.Name)
 	}
+	r.fleet.SetNeighbour(n.Link, n.Version)
 	r.catchup.Meet(n)
 }
 
@@ -490,9 +535,13 @@ func (r neighbours) NeighbourDown(link host.Link) {
 	r.relay.DropNeighbour(link)
 	r.giver.DropNeighbour(link)
 	r.taker.DropNeighbour(link)
+	r.opening.DropNeighbour(link)
 	r.homecoming.DropNeighbour(link)
 	r.compact.DropNeighbour(link)
 	r.copies.DropNeighbour(link)
 	r.ask.DropNeighbour(link)
 	r.catchup.DropNeighbour(link)
+	if r.leaf == nil {
+		r.fleet.DropNeighbour(link)
+	}
 }

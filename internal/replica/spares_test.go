@@ -168,3 +168,30 @@ func TestSparesGiveWayWhenTheDiskFillsAndGoWithTheirValues(t *testing.T) {
 		t.Errorf("values that have expired are still in %v", rest[1].spareFiles())
 	}
 }
+
+func TestSparesWaitForAReturnButNotForLong(t *testing.T) {
+	t.Parallel()
+	swarm := newSwarmOf(t, 8)
+	owner, late := swarm[7], swarm[0]
+	late.world.Isolate(late.node)
+	owner.world.Run(20 * time.Second)
+	owner.compactNow()
+	late.busyFor = time.Hour
+	owner.world.Heal()
+	owner.world.Run(20 * time.Second)
+	spares := func() (files int) {
+		for _, d := range swarm {
+			if d.isAmidAReturn() {
+				files += len(d.spareFiles())
+			}
+		}
+		return files
+	}
+	must(t, owner.aside.AddEverywhere(owner.aside.Superseded(), backlog(10)))
+	if owner.world.Run(110 * time.Second); spares() > 0 || owner.aside.Kept(owner.aside.Superseded()) {
+		t.Errorf("%d spares have been fetched beside a return, or the values may go without them", spares())
+	}
+	if owner.awaitKept(time.Minute); spares() == 0 {
+		t.Error("no depot has fetched its spare")
+	}
+}

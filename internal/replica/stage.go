@@ -21,6 +21,9 @@ type staging struct {
 	record  plan.Record
 }
 
+// votersReturnWithin is how long runs wait for an epoch on which nobody is at work. On slow links its rescues outlast the minute.
+const votersReturnWithin = 30 * time.Second
+
 // may goes by the present facts, since a frame or a job can change them between two ticks.
 func (r *Replica) may(wanted plan.Permits) bool { return plan.PermitsOf(r.stage()).Allow(wanted) }
 
@@ -29,7 +32,7 @@ func (r *Replica) stage() api.Stage {
 	if r.straggling.target != (epoch.ID{}) {
 		fetch = rejoin.Fetching
 	}
-	adopting := r.chores.superblock.running && r.newest() != r.epoch
+	adopting := r.isAdopting()
 	return plan.Facts{
 		State:     r.state,
 		Company:   r.staging.company,
@@ -40,9 +43,16 @@ func (r *Replica) stage() api.Stage {
 		Searching: fetch == rejoin.Searching || fetch == rejoin.Idle && !adopting,
 		Fetching:  fetch != rejoin.Searching && fetch != rejoin.Idle,
 		Building:  r.rejoin.Building(),
-		Rejudging: (adopting || r.compact.Imminent()) && r.hasManyUndecided(),
+		Rejudging: (adopting || r.compact.Imminent() && !r.compact.IdleFor(votersReturnWithin)) && r.hasManyUndecided(),
 		Sifting:   r.sync.sifting.running.Load() || r.sync.sifting.due.Load() && r.store.HasUnsent(),
 	}.Stage()
+}
+
+func (r *Replica) isAdopting() bool { return r.chores.superblock.running && r.newest() != r.epoch }
+
+// awaitsProcessor is [relay.Config.AwaitsProcessor].
+func (r *Replica) awaitsProcessor() bool {
+	return r.rejoin.Building() || r.isAdopting() || r.taker.IsBusy()
 }
 
 // expectsSwap is [plan.Facts.Behind].

@@ -56,6 +56,9 @@ func (r *Replica) Status(fullClock bool) api.Status {
 			s.Applied[w.String()] = uint64(seq)
 		}
 	}
+	var ofFiles []api.Alarm
+	s.Files, s.Unshared.Files, ofFiles = r.FileStatus()
+	s.Raise(ofFiles...)
 	health := r.store.Health()
 	s.Raise(slices.Concat(health.Alarms, r.mesh.Alarms(), r.relay.Alarms(), vote.Alarms, r.ownAlarms())...)
 	if vote.Stall != "" && r.catchup.MayBeOutgrown() { // the vote's own account would ask for this node to be brought back
@@ -107,12 +110,21 @@ func (r *Replica) progress() *api.Rejoin {
 		out.RangesDone = p.RangesDone
 		out.RangesTotal = p.RangesTotal
 		out.SecondsLeft = p.Left.Seconds()
+	} else if p, isCrossing := r.updateProgress(); isCrossing {
+		out.Phase, out.Bytes, out.BytesPerSecond, out.SecondsLeft = string(rejoin.Fetching), int64(p.Bytes), p.BytesPerSec, p.Left.Seconds()
 	} else if r.manifest == nil {
 		out.Phase = string(rejoin.Searching)
-	} else if r.newest() != r.epoch {
+	} else if r.newest() != r.epoch && r.holder == nil { // a holder swaps as it applies an update
 		out.Phase = "swapping"
 	}
 	return out
+}
+
+func (r *Replica) updateProgress() (leaf.Progress, bool) {
+	if r.leaf == nil {
+		return leaf.Progress{}, false
+	}
+	return r.leaf.Progress()
 }
 
 // Stats counts what the replica has done since it started.

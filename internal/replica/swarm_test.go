@@ -40,6 +40,8 @@ type depot struct {
 	jobsHang bool
 	// dropsHandIns is set by [depot.dropHandIns].
 	dropsHandIns bool
+	// silentLinks carry none of its notices, and seem to have been silent for two seconds.
+	silentLinks []host.Link
 	// beforeJob, if set, is called as each such job starts.
 	beforeJob func()
 	// beforeRemove, if set, is called before its store deletes a file.
@@ -76,7 +78,17 @@ type core struct {
 // dropHandIns has the depot's links lose all that it hands in.
 func (d *depot) dropHandIns() { d.dropsHandIns, d.node.NewestVersion = true, host.Version11 }
 
+func (c core) Quiet(link host.Link) time.Duration {
+	if slices.Contains(c.d.silentLinks, link) {
+		return 2 * time.Second
+	}
+	return c.Node.Quiet(link)
+}
+
 func (c core) Send(link host.Link, f host.Frame) {
+	if f.Topic == host.TopicHomecoming && slices.Contains(c.d.silentLinks, link) {
+		return
+	}
 	if !c.d.dropsHandIns || f.Topic != host.TopicRelay || !handin.ForTaker(f.Body) {
 		c.Node.Send(link, f)
 	}

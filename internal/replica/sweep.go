@@ -36,7 +36,7 @@ func (r *Replica) sweep() {
 	var dropped bool
 	c.sweep.start(r, "delete old epochs", func(context.Context) (err error) {
 		if lacksRoom {
-			dropped, err = r.store.Shelf().MakeRoom(keeps)
+			dropped, err = r.store.Shelf().MakeRoom(keeps, target.Number)
 		} else {
 			err = r.store.Shelf().Keep(keeps)
 		}

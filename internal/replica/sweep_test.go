@@ -29,7 +29,8 @@ func TestFetchesThatWereOvertakenLeaveRoomForTheLast(t *testing.T) {
 		writer.compactNow()
 	}
 	away.world.Isolate(away.node)
-	away.disk.SetCapacity(away.disk.Used() + 2*docs*docBytes)
+	// A depot needs room for two snapshots, of 43 MB each, beside the reserve: it may finish an overtaken epoch. The broken fetches leave 32 MB each.
+	away.disk.SetCapacity(away.disk.Used() + 13*docs*docBytes/4)
 	for range 4 {
 		rewriteAll()
 		away.world.Heal()

@@ -137,7 +137,11 @@ func (r neighbours) NoteHeartbeat() { r.relay.NoteHeartbeat() }
 func (r *Replica) foretellSwap() {
 	if p := r.rejoin.Progress(); r.epochs.fetching && p.RangesDone > 0 && p.Failure == nil && !r.homecoming.Offering() {
 		byRanges := p.Elapsed * time.Duration(p.RangesTotal-p.RangesDone) / time.Duration(p.RangesDone)
-		r.relay.ExpectSwap(p.Vetted, byRanges, r.mesh.RoundTrip())
+		var cut clock.Vector
+		if r.absence.sighted != nil && r.absence.sightedID == p.Vetted {
+			cut = r.absence.sighted.Cut
+		}
+		r.relay.ExpectSwap(p.Vetted, cut, byRanges, r.mesh.RoundTrip())
 	}
 }
 

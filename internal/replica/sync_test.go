@@ -301,3 +301,51 @@ func TestASwapDoesNotStopTheLoopForAJudgement(t *testing.T) {
 	must(t, <-ended)
 	a.await("it swaps", func() bool { return a.stats.Swaps == swaps+1 })
 }
+
+// Over satellites, the attempts to rescue its ballot go on for more than a minute.
+func TestRunsDoNotWaitForAnEpochThatHasNoQuorum(t *testing.T) {
+	t.Parallel()
+	s := overSatellites(t, 5)
+	a, away := s[0], s[4]
+	away.writeBacklogAlone()
+	a.world.Run(time.Minute)
+	a.claimCrane(api.Edit{Op: api.Put, Doc: []byte(`{}`), IfAbsent: true})
+	awaitCurrent(s[:4]...)
+	for _, d := range s[1:4] {
+		d.foldTakes = time.Hour
+	}
+	before := a.epoch
+	a.Compact(func(epoch.ID, error) {})
+	a.await("it has folded", func() bool { return a.compact.Imminent() && !a.epochs.folding })
+	for _, d := range s[1:4] {
+		d.node.Crash()
+	}
+	a.cfg.MaxUndecided = 1
+	a.world.Heal()
+	a.world.Await("it takes in the backlog", time.Minute, s[:1], func(*depot) bool { return a.store.Seq(away.sync.self) >= 10_000 })
+	if a.epoch != before {
+		t.Error("the epoch had a quorum after all")
+	}
+}
+
+func TestAVoterThatTakesNoRunsDoesNotWaitForThemToFold(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, "a", "b", "c")
+	a, b, c := s[0], s[1], s[2]
+	a.world.Isolate(c.node)
+	c.claimCrane(api.Edit{Op: api.Put, Doc: []byte(`{}`), IfAbsent: true})
+	c.cfg.MaxUndecided = 1
+	for i := range 10_000 {
+		a.increment(fmt.Sprint("k", i))
+	}
+	a.world.Run(time.Minute)
+	before := a.epoch
+	b.foldTakes = time.Hour
+	a.Compact(func(epoch.ID, error) {})
+	b.await("it folds", func() bool { return b.epochs.folding })
+	b.node.Crash()
+	a.await("the hash is proposed", func() bool { return a.compact.Status().Accepted > 0 })
+	a.world.Heal()
+	c.await("it holds runs back", func() bool { return c.stage() == api.StagePreparing && !c.relay.CaughtUp() })
+	a.world.Await("the epoch is committed", 20*time.Second, s[:1], func(*depot) bool { return a.epoch != before })
+}

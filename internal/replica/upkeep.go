@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 )
 
 // Upkeep is the work that nobody waits for: merges, scrubs, purges, withdrawals, the census and most searches. A node puts it
@@ -22,8 +26,14 @@ func (r *Replica) calm() bool { return !r.expectsSwap() && r.caughtUp() }
 
 // isRushed reports that upkeep must wait. It goes by the present facts, and is asked at every tick.
 func (r *Replica) isRushed() bool {
-	r.rush.note(!r.calm() || r.epochs.folding || r.relay.InStorm(), r.host.Now())
+	r.rush.note(!r.calm() || r.epochs.folding || r.relay.InStorm() || r.homecoming.Called(), r.host.Now())
 	return r.PutsOffUpkeep()
+}
+
+// isAmidAReturn adds the time after a homecoming in which some neighbour has yet to get its epoch, or the changes since.
+func (r *Replica) isAmidAReturn() bool {
+	isLate := func(n mesh.Neighbour) bool { return n.State == api.StateRejoining }
+	return r.PutsOffUpkeep() || slices.ContainsFunc(r.company.Neighbours(), isLate)
 }
 
 func (u *rush) note(isOn bool, now time.Time) {

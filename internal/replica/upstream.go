@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/protocol/partial"
 	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
+	"github.com/tidewater-freight/tideline/internal/replica/fleet"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/plan"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
@@ -44,6 +45,7 @@ const maxKeptEpochs = 5
 func (u *upstream) open(r *Replica) {
 	u.r, u.falls, r.leafEnd, r.company = r, r.store.Falls(), u, r.mesh
 	u.rounds, u.taker = rounds.New(r.host, feeding{handing{r}}, r.log), handin.NewLeafTaker(r.host, feeding{handing{r}}, r.log)
+	u.taker.Outlast(r.transfer.Disk)
 	u.partial, u.taker.Guard, u.taker.Failed = u.newFeeds(), u.guard, u.failed
 	u.Server = leaf.NewServer(r.host, leaf.ServerConfig{Feed: u.feed, Self: u.self, IsShutOut: u.isShutOut, Uplink: r.transfer.Uplink, WrittenBy: func(name string) []clock.Dot {
 		return r.catchup.KnownWritesOf(name).Dots()
@@ -60,10 +62,11 @@ func (u *upstream) feed(link host.Link, peer host.Peer, lane string) (_ leaf.Fee
 		return nil, leaf.ErrRevoked
 	}
 	u.hadLeaf.Store(true)
-	u.r.members.MeetLeaf(peer.Name)
 	keys := u.r.shareOn(link)
+	u.r.members.MeetLeaf(peer.Name, keys)
 	if lane == "" {
 		u.r.ask.SetLeaf(link, peer.Name)
+		u.r.fleet.SetLeaf(link, peer.Name)
 	} else if keys, err = narrow(keys, lane); err != nil {
 		return nil, err
 	} else {
@@ -144,6 +147,7 @@ func (u *upstream) LinkDown(link host.Link) {
 	}
 	u.taker.DropNeighbour(link)
 	u.r.ask.DropNeighbour(link)
+	u.r.fleet.DropLeaf(link)
 }
 
 func (u *upstream) route(link host.Link, frame host.Frame) error {
@@ -160,6 +164,8 @@ func (u *upstream) route(link host.Link, frame host.Frame) error {
 			r.transfer.AddLink(link, r.links[link].Name)
 		}
 		return r.rejoin.Receive(link, frame.Body)
+	case fleet.Owns(frame):
+		return r.fleet.Receive(link, frame.Body)
 	case frame.Topic == host.TopicCopies:
 		return r.receiveQuestion(link, frame.Body)
 	}

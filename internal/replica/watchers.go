@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/replica/files"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -30,6 +31,9 @@ func (r *Replica) applied(spans []crdt.Span) {
 	for i := range spans {
 		changes += uint64(spans[i].To - spans[i].From)
 		r.aside.Applied(spans[i])
+		if k := r.files.keep; k != nil && k.IsUsed() {
+			files.Touched(spans[i], k.Touch)
+		}
 	}
 	r.changes.Add(changes)
 	if r.cfg.Hub != nil {

@@ -31,6 +31,9 @@ A fetch that lacks room no longer holds the sweep back. That sweep also deletes 
 
 That alone passed the script, but not the simulated story, which showed two more causes. An overtaken fetch that lacked room still counted as nearly done, and was never given up. And a running fetch holds the packs of all earlier ones, so it now starts again once they have been dropped. It keeps the ranges that it has built.
 
+A fourth cause showed later. The sweep spared the newest unfinished build on disk, which was an overtaken one if the running fetch had yet to record anything. It now spares none that is older than the fetch.
+The story's disk had been too small for two snapshots, so it passed only while the depot finished no overtaken epoch, and hid that.
+
 ## The test
 
 `TestFetchesThatWereOvertakenLeaveRoomForTheLast`, in `internal/replica`.

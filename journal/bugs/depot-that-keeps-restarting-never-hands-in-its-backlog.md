@@ -1,6 +1,6 @@
 # A depot that is killed every few seconds while it fetches an epoch does not hand in its backlog
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, crash or hang
 
@@ -19,12 +19,16 @@ That is not all. The backlog is one parcel, which takes 10 s on that link, and a
 
 ## What was tried
 
-[A patch](../patches/depot-that-keeps-restarting-never-hands-in-its-backlog.patch) notes on disk that a backlog was waiting, so that the next start does not wait again, and lets a depot's parcel resume as a leaf's does.
+A patch notes on disk that a backlog was waiting, so that the next start does not wait again, and lets a depot's parcel resume as a leaf's does.
 The backlog then leaves, but only after 21 starts, where the reproduction allows 15. Each start sends one window of 32 KiB, since the answers wait behind the fetch, and each neighbour keeps a start of its own.
 
 A wider window would hold up the fetch of every depot that restarts once. Going back to the neighbour that has the most would about halve the time, and was not built.
 The patch was not applied: it adds a file, and up to 64 MiB at a hub, and has not met the simulator's histories.
 
+## The fix
+
+It ended when [every transfer came to outlast a restart](../870-nothing-begins-again.md).
+
 ## The test
 
-`lab/bugs/testdata/depot-that-keeps-restarting-never-hands-in-its-backlog`, which is expected to fail.
+`TestADepotThatKeepsRestartingHandsInItsBacklog` in `internal/replica`.

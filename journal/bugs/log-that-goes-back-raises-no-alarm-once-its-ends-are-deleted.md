@@ -1,6 +1,6 @@
 # Writes that both files of the log have lost raise no alarm, if both `ends` files are deleted too
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -15,17 +15,19 @@ A node took five writes, and was killed four seconds later. Both files of its lo
 
 ## The cause
 
-The end of the log [has left the superblocks](../762-the-end-of-the-log.md), which cannot go missing unnoticed. Each save of a superblock deletes the two `ends`, so a sound folder often has none, and a start cannot tell that it should.
+The end of the log [has left the superblocks](../762-the-end-of-the-log.md), which cannot go missing unnoticed. Each save of a superblock deleted the two `ends`, so a sound folder often had none, and a start could not tell that it should.
 
 ## The fix
 
-None has been built. Each save of a superblock could write the pair afresh, and the superblock could say so. A start would then take a missing pair for damage, though it still could not count the writes.
-That must allow for a superblock that 0.4.0 has saved, and for a crash between the two saves. It changes what the simulator's disks are asked to do, and so redraws its histories.
+The two files are never deleted, and the superblock notes that they exist before anything rests on them. A start, or `verify`, takes a missing one for damage, and the alarm names it.
+Nothing is then left to count the writes by, just as in 0.4.0 if both superblocks are deleted. That release keeps the note, and leaves the files alone.
+
+With the files always there, the tests that harm each file of a folder reached them for the first time. They showed that another folder's passed unnoticed, as did one of a later version. Both are mended.
 
 ## What it cost
 
-Nothing.
+Two small files are written at each start, and read at each save of a superblock.
 
 ## The test
 
-`lab/bugs/testdata/log-that-goes-back-raises-no-alarm-once-its-ends-are-deleted/run`, which is expected to fail. It needs one node, and about 15 s.
+`TestARecordOfTheEndThatHasGoneIsDamage` in `internal/storage/store`, and `lab/bugs/testdata/log-that-goes-back-raises-no-alarm-once-its-ends-are-deleted/run` on a real node.

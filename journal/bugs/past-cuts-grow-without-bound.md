@@ -1,6 +1,6 @@
 # Every manifest keeps every past cut, so it grows without bound
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, broken promise
 
@@ -16,6 +16,10 @@ A lone depot's manifest goes on growing with each epoch, though it holds one cou
 
 Sets and deletes of a counter need the past cuts, to merge exactly after any absence. [No exact way to thin them was found](../244-keeping-every-cut.md).
 
+## The fix
+
+In format 11 old cuts are [sealed into documents](../880-sealing-old-cuts.md), which no fold rewrites. The disk and a backup still hold them all.
+
 ## The test
 
-`lab/bugs/testdata/past-cuts-grow-without-bound`, which is expected to fail.
+`TestAManifestDoesNotGrowWithThePastCuts` in `internal/storage/snapshot`.

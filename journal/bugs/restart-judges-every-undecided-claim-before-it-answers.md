@@ -4,7 +4,7 @@
 
 **Rank:** 2, crash or hang
 
-**Exposed:** It takes a restart after hours of conditional writes with no epoch. The wait was 7 to 10 s for 200,000 claims, and grows with their number.
+**Exposed:** A restart waits for up to about 10 s, however many conditional writes no epoch has decided. After damage to the disk it waits for all of them, at 20 to 40 s for a million.
 
 **Found by:** a model auditing the journal. The kind and rank are model-labelled.
 
@@ -14,7 +14,7 @@
 
 ## The cause
 
-Verdicts are kept only in memory, and every view waits for the judge. They would have to be saved at each checkpoint, and writes not wait for the replay. No fix has been tried. With [the flat judge](../730-the-flat-judge.md), 1.6 million claims still took 67 s.
+Every view waits for the judge. [The verdicts are now saved](../861-saving-the-verdicts.md) beyond about 300,000 claims, so 2.5 million took 6.6 s, where 1.6 million had taken 67. Fewer than that, and those since the last save, are still judged before the first read.
 
 ## The test
 

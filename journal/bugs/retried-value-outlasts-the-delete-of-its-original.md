@@ -1,6 +1,6 @@
 # A retried value outlasts a delete of its original, if the deleter held the retry but had not heard that the original had lost
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3, wrong answer
 
@@ -12,11 +12,10 @@
 
 A write leaves a farewell to each copy that it holds and that does not count for now, if it removes or sets that field (`editor.takeLeaveOfUnshown`). A delete writes to no field but a counter. So in the history it took the retry's number, and left its other values.
 
-## What was tried
+## The fix
 
-[A patch](../patches/retried-value-outlasts-the-delete-of-its-original.patch) of four lines has a delete of the document count as a removal there. It passes the reproduction, 2,000 variations on it, history 9146, the tales that once failed, and the tales of retries.
-It is left out because it changes what such deletes write, and so an unknown share of the histories, which there was no time to play. It also needs a rule of format 11, or it changes what a writer of format 10 records.
+In format 11 a delete of the document counts as a removal there (`deletesTakeUnshownCopies`). Only a document that has had a retry reaches that code.
 
 ## The test
 
-`lab/bugs/testdata/retried-value-outlasts-the-delete-of-its-original` tells it as a tale, and is expected to fail.
+The tale `a-delete-takes-a-retry-that-it-holds`, in `lab/sim/testdata/tales`.

@@ -12,7 +12,7 @@ func TestOneSwarmIsHealedSeveralTimes(t *testing.T) {
 	for _, name := range []string{"scatter", "contend", "churn"} {
 		t.Run(name, func(t *testing.T) {
 			first := small(name, Alone)
-			first.Condense, first.Spec.Rate = true, 2
+			first.Condense, first.Slices, first.Spec.Rate = true, 2, 2
 			if name == "contend" {
 				first.RealRateFor = time.Second
 			}
@@ -85,7 +85,7 @@ func TestHalfACoreHoldsABusyProcessBack(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = busy.Wait() })
 	d := &depot{ctx: t.Context(), Scenario: Scenario{HalfCore: true}}
-	d.process.Store(&process{Process: busy.Process})
+	d.process.Store(&Process{Process: busy.Process})
 	began, before := time.Now(), cpuMs(busy.Process.Pid)
 	halving := d.halveCore()
 	const workMs = 1500

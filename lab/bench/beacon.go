@@ -154,7 +154,7 @@ func (d *depot) observe() {
 	pages := (d.Spec.Depots + beaconsPerPage - 1) / beaconsPerPage
 	turn := d.index
 	var before sighting
-	var seenIn *process
+	var seenIn *Process
 	d.every(d.observer.ctx, d.poll(), func() {
 		began := time.Now()
 		if p := d.process.Load(); p != seenIn { // a node that has restarted must show them again

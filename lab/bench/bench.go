@@ -50,6 +50,9 @@ type Scenario struct {
 	AgeHours int `json:"age_hours"`
 	// Condense plays the age, and the outage's hours before the last, by fewer writes that leave the same epochs.
 	Condense bool `json:"condense"`
+	// Slices divides the stretch before the heal, where depots share their keys. Each slice spreads before the next is played.
+	// Otherwise every depot's last value of a field races all the others, and an early compaction keeps them all. See journal 830.
+	Slices int `json:"slices"`
 	// Earlier counts the heals that the swarm has had, and FirstHour is the workload's hour in which depots leave. The run sets both.
 	Earlier   int `json:"earlier"`
 	FirstHour int `json:"first_hour"`

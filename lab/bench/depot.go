@@ -53,7 +53,7 @@ type depot struct {
 	// replied lists the notices that the depot has edited. The return hands it to the audit.
 	replied []string
 
-	process atomic.Pointer[process]
+	process atomic.Pointer[Process]
 	// upSince is when the node last came back from being stopped on purpose, in
 	// Unix nanoseconds. Requests that were due before then may fail.
 	upSince    atomic.Int64

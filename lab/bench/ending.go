@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ func newEnding(ctx context.Context, windUp time.Duration) ending {
 		go func() {
 			<-load.Done()
 			sleep(ctx, windUp*percent/100)
-			cancel(errOutOfTime)
+			cancel(cmp.Or(context.Cause(ctx), errOutOfTime)) // the end of ctx may not have reached the step yet
 		}()
 		return step
 	}

@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/big"
@@ -124,7 +126,7 @@ func TestANodeThatHangsIsNamedAndHoldsNothingUp(t *testing.T) {
 			return
 		}
 		node, _ := os.FindProcess(pid) // on Linux it never fails
-		(&process{Process: node}).pause()
+		(&Process{Process: node}).pause()
 	})
 	delete(result.Broken, KeepsServing)
 	requireSound(t, result)
@@ -149,5 +151,17 @@ func TestADeadlineBeforeTheHealLeavesAnImportForTheNextRun(t *testing.T) {
 	}
 	if kept, _ := filepath.Glob(filepath.Join(machine.ImportsDir, "*", finishedFile)); len(made) != 1 || !slices.Equal(made, kept) {
 		t.Errorf("the import was %v, and is now %v", made, kept)
+	}
+}
+
+func TestAnAbandonedRunIsNotTakenToHaveRunOutOfTime(t *testing.T) {
+	for range 20_000 {
+		ctx, abandon := context.WithCancelCause(t.Context())
+		e := newEnding(ctx, time.Hour)
+		e.stop()
+		abandon(errStoppedSoon)
+		if err := e.failure(); !errors.Is(err, errStoppedSoon) {
+			t.Fatalf("it ended with %v", context.Cause(e.audit))
+		}
 	}
 }

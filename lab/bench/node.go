@@ -24,8 +24,8 @@ const (
 	peerPort = 7300
 )
 
-// A process is one life of a node.
-type process struct {
+// A Process is one life of a node.
+type Process struct {
 	*os.Process
 	exited  chan struct{}
 	stopped atomic.Bool // on purpose
@@ -73,31 +73,30 @@ func environment() []string {
 	})
 }
 
-// startNode runs the node, and returns once it serves.
-func (d *depot) startNode(ctx context.Context, paced bool) error {
-	log, err := os.OpenFile(filepath.Join(d.OutDir, nameOf(d.index)+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+// Launch starts a node in a port's namespace, and adds its output to a log. It calls died if the node exits without being stopped.
+func Launch(port *link.Port, argv []string, logName string, ownSession bool, died func(error)) (*Process, error) {
+	log, err := os.OpenFile(logName, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer log.Close()
-	argv := d.serveCommand(paced)
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = environment()
-	cmd.SysProcAttr = processAttributes(len(d.CPUs) > 0)
+	cmd.SysProcAttr = processAttributes(ownSession)
 
-	p := &process{exited: make(chan struct{})}
+	p := &Process{exited: make(chan struct{})}
 	started := make(chan error, 1)
 	go func() {
 		// The kernel kills the node when the thread that started it ends, so that thread waits.
-		err := d.port.Inside(func() error {
+		err := port.Inside(func() error {
 			if err := cmd.Start(); err != nil {
 				return err
 			}
 			started <- nil
 			err := cmd.Wait()
 			if !p.stopped.Load() {
-				d.abandon(fmt.Errorf("%s exited by itself (%v); its log ends:\n%s", nameOf(d.index), err, tail(log.Name())))
+				died(fmt.Errorf("%s exited by itself (%v); its log ends:\n%s", strings.TrimSuffix(filepath.Base(logName), ".log"), err, tail(logName)))
 			}
 			close(p.exited)
 			return nil
@@ -107,9 +106,18 @@ func (d *depot) startNode(ctx context.Context, paced bool) error {
 		}
 	}()
 	if err := <-started; err != nil {
-		return err
+		return nil, err
 	}
 	p.Process = cmd.Process
+	return p, nil
+}
+
+// startNode runs the node, and returns once it serves.
+func (d *depot) startNode(ctx context.Context, paced bool) error {
+	p, err := Launch(d.port, d.serveCommand(paced), filepath.Join(d.OutDir, nameOf(d.index)+".log"), len(d.CPUs) > 0, d.abandon)
+	if err != nil {
+		return err
+	}
 	d.process.Store(p)
 	return d.await(func() error {
 		status, err := d.status(ctx)
@@ -120,9 +128,10 @@ func (d *depot) startNode(ctx context.Context, paced bool) error {
 	})
 }
 
-// stopNode ends the node if it is running: gracefully, or else as a crash would.
-func (d *depot) stopNode(gracefully bool) {
-	p := d.process.Swap(nil)
+func (d *depot) stopNode(gracefully bool) { d.process.Swap(nil).Stop(gracefully) }
+
+// Stop ends the node, unless it is nil: gracefully, or else as a crash would.
+func (p *Process) Stop(gracefully bool) {
 	if p == nil {
 		return
 	}

@@ -17,8 +17,8 @@ func processAttributes(ownSession bool) *syscall.SysProcAttr {
 }
 
 // These signals fail only if the process has exited.
-func (p *process) pause()  { _ = p.Signal(syscall.SIGSTOP) }
-func (p *process) resume() { _ = p.Signal(syscall.SIGCONT) }
+func (p *Process) pause()  { _ = p.Signal(syscall.SIGSTOP) }
+func (p *Process) resume() { _ = p.Signal(syscall.SIGCONT) }
 
 func allowedCPUs() (cpus []int, err error) {
 	var set unix.CPUSet

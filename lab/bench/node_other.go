@@ -9,8 +9,8 @@ import (
 
 func processAttributes(bool) *syscall.SysProcAttr { return nil }
 
-func (*process) pause()  {}
-func (*process) resume() {}
+func (*Process) pause()  {}
+func (*Process) resume() {}
 
 func allowedCPUs() ([]int, error) { return nil, errors.ErrUnsupported }
 

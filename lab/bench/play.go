@@ -27,19 +27,32 @@ const (
 func (d *depot) playHour(hour int) {
 	from := d.next
 	to := max(from, d.bounds(d.work)[hour+2])
-	d.step("play", func() error {
-		switch {
-		case d.runsAhead:
-			return nil
-		case d.playsThroughCompaction(hour):
-			d.playMeanwhile(func() error { return d.playStretch(hour, from, to) })
-			return nil
-		}
-		return d.playStretch(hour, from, to)
-	})
-	d.next = to
-	d.note(func(r *Record) { r.Written = to })
-	d.settle()
+	parts := []func() error{func() error { return d.playStretch(hour, from, to) }}
+	if hour == d.Hours && d.Slices > 1 && d.work.SharesKeys() {
+		parts = d.slicesOf(from, to)
+	}
+	for _, play := range parts {
+		d.step("play", func() error {
+			switch {
+			case d.runsAhead:
+				return nil
+			case d.playsThroughCompaction(hour):
+				d.playMeanwhile(play)
+				return nil
+			}
+			return play()
+		})
+		d.next = to
+		d.note(func(r *Record) { r.Written = to })
+		d.settle()
+	}
+}
+
+func (d *depot) slicesOf(from, to int64) (parts []func() error) {
+	for _, writes := range d.work.InSlices(d.index, from, to, d.Slices) {
+		parts = append(parts, func() error { return d.play(writes) })
+	}
+	return parts
 }
 
 func (d *depot) playStretch(hour int, from, to int64) error {

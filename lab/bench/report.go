@@ -81,6 +81,9 @@ func (r *Result) Report() string {
 		line("condensed: the age took one epoch, with one writer to a counter; the stayers' hours before the last left out what later ones replace;")
 		line("    any bookings of lone depots were played through the others' compactions")
 	}
+	if s.Spec.Name == "scatter" {
+		line("the stretch before the heal was played in %d slices, in each of which the depots' values raced", max(s.Slices, 1))
+	}
 	if s.RealRateFor > 0 {
 		line("for %v after the cut, bookings came at their real rate", s.RealRateFor)
 	}

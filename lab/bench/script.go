@@ -228,6 +228,8 @@ func (d *depot) compactUntil(ctx context.Context) {
 	}
 	var number uint64
 	before := d.lastSeen().epoch
+	// All must have looked before one asks. A depot that came late would take the new epoch for the old, and have everybody wait for another.
+	least := d.greatest("note the epoch", int64(before+1))
 	d.lead("compact", func() error {
 		return unlessStopped(d.awaitUntil(ctx, func() error {
 			// An earlier request may have outlasted its answer.
@@ -244,7 +246,7 @@ func (d *depot) compactUntil(ctx context.Context) {
 			return err
 		}))
 	})
-	number = uint64(d.greatest("share the epoch", int64(max(number, before+1))))
+	number = uint64(d.greatest("share the epoch", max(int64(number), least)))
 	d.step("reach the new epoch", func() error {
 		if !d.inMainGroup() {
 			return nil

@@ -105,6 +105,8 @@ var causes = []cause{
 			"epoch-brings-back-an-increment-that-a-retried-set-had-taken",
 			"withdrawal-takes-a-final-entry-off-the-list",
 			"epoch-overrules-the-discard-of-a-lost-claim",
+			"expired-hold-ousts-an-edit-after-a-lost-batch",
+			"write-to-an-expired-key-revives-a-lost-batch",
 		},
 	},
 	{
@@ -203,8 +205,8 @@ func causeOf(b Bug) cause {
 	return otherCauses
 }
 
-// byCause gives each bug a line, under the head of its cause.
-func byCause(open []Bug, head func(cause) string, line func(Bug) string) string {
+// byCause gives each bug a line, under its cause and the advice for that.
+func byCause(open []Bug, line func(Bug) string) string {
 	lists := map[string]string{}
 	for _, b := range open {
 		lists[causeOf(b).heading] += line(b)
@@ -212,7 +214,7 @@ func byCause(open []Bug, head func(cause) string, line func(Bug) string) string 
 	var sections []string
 	for _, c := range slices.Concat(causes, []cause{otherCauses, limits}) {
 		if list := lists[c.heading]; list != "" {
-			sections = append(sections, head(c)+"\n\n"+list)
+			sections = append(sections, "## "+c.heading+"\n\n"+c.advice+"\n\n"+list)
 		}
 	}
 	return strings.Join(sections, "\n")
@@ -220,7 +222,7 @@ func byCause(open []Bug, head func(cause) string, line func(Bug) string) string 
 
 // knownIssues has the advice for each cause. Bugs of ranks 1 and 2 also say who is exposed.
 func knownIssues(open []Bug) string {
-	return byCause(open, func(c cause) string { return "## " + c.heading + "\n\n" + c.advice }, func(b Bug) string {
+	return byCause(open, func(b Bug) string {
 		link := fmt.Sprintf("- [%s](../journal/bugs/%s.md)", b.Title, b.Name)
 		switch {
 		case b.Rank < 3:
@@ -233,15 +235,24 @@ func knownIssues(open []Bug) string {
 	})
 }
 
-// inBrief is the README's list.
+// inBrief is the README's list. It names the bugs that lose data or concern security, and counts the rest.
 func inBrief(open []Bug) string {
-	return byCause(open, func(c cause) string { return "### " + c.heading }, func(b Bug) string {
-		kind := b.Kind
-		if kind == "lost data" {
-			kind = "**" + kind + "**"
+	var list strings.Builder
+	var others, wrong, limits int
+	for _, b := range open {
+		switch {
+		case b.Kind == "lost data" || b.Kind == "security":
+			fmt.Fprintf(&list, "- [%s](journal/bugs/%s.md) (**%s**).\n", b.Title, b.Name, b.Kind)
+		case b.Limit:
+			limits++
+		case b.Kind == "wrong answer":
+			wrong++
+			fallthrough
+		default:
+			others++
 		}
-		return fmt.Sprintf("- [%s](journal/bugs/%s.md) (%s).\n", b.Title, b.Name, kind)
-	})
+	}
+	return fmt.Sprintf("%s\nAnother %d bugs are open, of which %d give wrong answers. %d more are limits that no program can remove.\n", &list, others, wrong, limits)
 }
 
 func TestCausesNameOnlyBugsInTheJournal(t *testing.T) {

@@ -91,7 +91,7 @@ func TestTheKnownIssuesListEveryOpenBugAndLimit(t *testing.T) {
 	checkList(t, "docs/known-issues.md", knownIssues(open))
 }
 
-func TestTheReadmeHasALineForEveryOpenBugAndLimit(t *testing.T) {
+func TestTheReadmeNamesTheWorstBugsAndCountsTheRest(t *testing.T) {
 	_, open := readAll(t)
 	checkList(t, "README.md", inBrief(open))
 }

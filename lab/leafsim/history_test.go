@@ -139,6 +139,7 @@ func play(t *testing.T, seed uint64, leaves cast, more ...func(*history)) {
 	if h.checkEnd(); partial && s.searched == 0 {
 		s.fatalf("no update was searched")
 	}
+	s.checkFleet()
 }
 
 func (h *history) work(d *depot) {

@@ -292,10 +292,13 @@ func TestOtherKeysCostAPartialLeafNothing(t *testing.T) {
 			s.fatalf("the leaf is stale")
 		}
 	}
-	if month := ship.leaf.UsedBytes(s.Now()) * 24 * 30; month > 200e6 {
+	if month := ship.leaf.UsedBytes(s.Now()) * 24 * 30; month > 100e6 {
 		s.fatalf("a month would cost %d bytes", month)
 	}
 	changes, _ := front.ParseChange(last.Change)
+	if ship.r.Store().Shows(changes[0]) { // as a client that waits for it looks first
+		s.fatalf("the leaf has heard of the write unasked")
+	}
 	ship.r.ExpectOthers()
 	s.await("the leaf's clock has the write", 2*time.Second, func() bool { return ship.r.Store().Shows(changes[0]) })
 	if applied := ship.r.Status(true).Applied; applied[changes[0].Writer.String()] < uint64(changes[0].Seq) {

@@ -19,7 +19,7 @@ func BenchmarkRuleReports(b *testing.B) {
 			hub, far := s.hubs[0], s.hubs[1]
 			full, partial := s.addLeaf("full", simnet.LEO, time.Minute), s.addLeaf("partial", simnet.LEO, 0).enroll(in, in)
 			for i := range sites {
-				_, err := hub.r.Store().WriteSystem(roster.LeafIntroduction(fmt.Sprint("site-", i)))
+				_, err := hub.r.Store().WriteSystem(roster.Leaf{Name: fmt.Sprint("site-", i)}.Introduction())
 				s.must(err)
 			}
 			s.converge()

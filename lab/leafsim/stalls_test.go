@@ -2,6 +2,7 @@ package leafsim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,5 +56,41 @@ func TestAnUpstreamSeesACutOffLeafsViewGrowOld(t *testing.T) {
 	s.Run(30 * time.Second)
 	if age := *s.hubs[0].r.Leaves()[0].AgeSeconds; age < 30 {
 		s.fatalf("it says that the view is %.1f s old", age)
+	}
+}
+
+// Each spell of the link carries a third of one large write, which is one part of an update or one parcel.
+func TestALargeWriteCrossesALeafsLinkThoughItsReceiverRestartsInEachOutage(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"to a leaf", "to a partial leaf", "from a leaf"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			const bytesPerSec, photoBytes, spell = 8000, 640_000, 25 * time.Second
+			s := found(t, 1)
+			ship := s.addLeaf("ship", simnet.LEO, 0)
+			if strings.Contains(kind, "partial") {
+				ship.enroll(in, in)
+			}
+			s.converge()
+			from, to := s.hubs[0], ship
+			if strings.HasPrefix(kind, "from") {
+				from, to = to, from
+			}
+			s.Isolate(ship.Node)
+			s.Run(time.Minute)
+			ship.Path.UplinkBytesPerSec, ship.Path.DownlinkBytesPerSec = bytesPerSec, bytesPerSec
+			from.write(api.Put, "in/photo", fmt.Sprintf(`{"v":%q}`, s.noise(photoBytes)))
+			for spells := 1; ; spells++ {
+				if s.Heal(); s.RunUntil(func() bool { return to.has("in/photo") }, spell) {
+					return
+				} else if spells == 5 {
+					t.Fatalf("it has not arrived after %d bytes", to.Received.Total())
+				}
+				s.Isolate(ship.Node)
+				to.stop(true)
+				s.Run(time.Minute)
+				to.start()
+			}
+		})
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/extract"
 	"github.com/tidewater-freight/tideline/internal/storage/importer"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 	"github.com/tidewater-freight/tideline/lab/simnet"
@@ -38,28 +39,32 @@ var thin = simnet.Path{UplinkBytesPerSec: 8000, DownlinkBytesPerSec: 8000, Delay
 
 type swarm struct {
 	*simnet.World
-	t            testing.TB
-	rng          *rand.Rand
-	hubs, leaves []*depot
-	overlay      overlay.Options
-	extracts     extract.Sizes
-	homecomings  homecoming.Options
-	searched     int           // bytes: see [swarm.keepSecrets]
-	skew         time.Duration // of every wall clock
+	t              testing.TB
+	rng            *rand.Rand
+	hubs, leaves   []*depot
+	overlay        overlay.Options
+	extracts       extract.Sizes
+	homecomings    homecoming.Options
+	searched       int           // bytes: see [swarm.keepSecrets]
+	skew           time.Duration // of every wall clock
+	guessesEagerly bool
+	layout         snapshot.Layout
 }
 
 // depot is a full node, or a leaf.
 type depot struct {
 	*simnet.Node
-	s      *swarm
-	disk   *memfs.FS
-	origin catchup.Origin
-	leaf   leaf.Options
-	share  share.Share
-	isLane bool
-	follow replica.Ticket
-	skew   time.Duration    // of its wall clock
-	r      *replica.Replica // nil while it is down
+	s          *swarm
+	disk       *memfs.FS
+	origin     catchup.Origin
+	leaf       leaf.Options
+	share      share.Share
+	isLane     bool
+	keeper     bool
+	cacheBytes int64 // for files
+	follow     replica.Ticket
+	skew       time.Duration    // of its wall clock
+	r          *replica.Replica // nil while it is down
 	// billed has the bytes of each month, in both directions.
 	billed map[time.Time]int64
 }
@@ -68,7 +73,7 @@ type depot struct {
 const packetBytes = 52 + 22 + 2 + 52
 
 func newSwarm(t testing.TB, seed uint64, cfg simnet.Config) *swarm {
-	s := &swarm{t: t, World: simnet.NewWorld(seed, cfg), rng: rand.New(rand.NewPCG(seed, 3))}
+	s := &swarm{t: t, World: simnet.NewWorld(seed, cfg), rng: rand.New(rand.NewPCG(seed, 3)), guessesEagerly: seed%2 == 0}
 	s.Alter = func(from, to *simnet.Node, f host.Frame) host.Frame {
 		month, _ := allowance.MonthOf(s.Now().Add(s.skew))
 		for _, d := range s.leaves {
@@ -92,7 +97,9 @@ func (s *swarm) found(hubs int, docs ...importer.Document) {
 	for i := range hubs {
 		s.hubs = append(s.hubs, s.add(string(rune('a'+i)), simnet.LAN))
 	}
-	_, err := replica.Found(ctx, s.hubs[0].storeConfig(), epoch.Hash{1}, func(yield func(importer.Document, error) bool) {
+	cfg := s.hubs[0].storeConfig()
+	cfg.Snapshot.Layout = cmp.Or(s.layout, cfg.Snapshot.Layout)
+	_, err := replica.Found(ctx, cfg, epoch.Hash{1}, func(yield func(importer.Document, error) bool) {
 		for i := 0; i < len(docs) && yield(docs[i], nil); {
 			i++
 		}
@@ -183,9 +190,11 @@ func (d *depot) Write(line []byte) (int, error) {
 
 func (d *depot) open() (err error) {
 	cfg := replica.Config{Store: d.storeConfig(), Origin: d.origin, Leaf: d.leaf, Share: d.share, Follow: d.follow, Extracts: d.s.extracts, Homecoming: d.s.homecomings}
+	cfg.GuessEagerly = d.s.guessesEagerly
 	if d.Keys = d.share.Encode(); d.isLane {
 		d.asLane(&cfg.Leaf)
 	}
+	cfg.Keeper, cfg.FileCacheBytes = d.keeper, d.cacheBytes
 	cfg.Serial = func() string { return d.Serial }
 	cfg.SaveOrigin = func(o catchup.Origin) error { d.origin = o; return nil }
 	if !d.isLeaf() {

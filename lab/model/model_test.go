@@ -19,6 +19,7 @@ import (
 //	                        "put+5" expires in 5 s, and " & " joins the edits of a batch
 //	a retry ID              likewise, of an entry that a was last said to show
 //	a tidies                a makes a change that no client asked for, such as a withdrawal
+//	a restates DOC          a adds those values to the entry of its put that raced a delete
 //	a restores              a goes on with another disk, which has all that it held
 //	a > b                   b receives all that a holds; "a >> b" only a's own writes
 //	epoch a b               an epoch holds all that a does, and a and b are on it
@@ -87,6 +88,20 @@ var stories = map[string]string{
 		a put+60 {"by":"a"}; b put+60 {"x":"b"}; a > c; b > c
 		c not Expires: {"by":"a","x":"b"} expires=61
 		c shows {"by":"a","x":"b"} expires=62`,
+	"what completes a put loses to a claim only with that put": `
+		b put {"x":"b"}; c put {}; b > c; c shows {"x":"b"}; c > a; a shows {"x":"b"}; a delete; c put {"x":"b","y":"c"}; a > c
+		c shows - deleted:{"y":"c"}; c restates {"x":"b"}
+		c shows - deleted:{"x":"b","y":"c"}
+		c not ListedForACause: - lost-claim:{"x":"b"} deleted:{"y":"c"}
+		b delete; b put! {"by":"b"}; epoch b c; b > c
+		c not ListedForACause: {"by":"b"} final lost-claim:{"x":"b"} deleted:{"y":"c"}
+		c shows {"by":"b"} final lost-claim:{"x":"b","y":"c"}`,
+	"a value that an object had beaten shows once that has gone with another creation": `
+		a put {}; a > c; c shows {}; b put {"o":"b"}; a delete; c patch {"o":{"x":"c"}}; b > c
+		c shows {"o":{"x":"c"}} /o="b"; c patch {"o":{"x":"again"}}
+		c not NothingComesBack: {"o":"b"} /o={"x":"again"}
+		a > c
+		c shows {"o":"b"} deleted:{"o":{"x":"again"}}`,
 	"a write that raced nothing lands": `
 		a put {"v":"old"}; a > b; b shows {"v":"old"}; a patch {"x":"a"}; b patch {"y":"b"}; b > a
 		a shows {"v":"old","x":"a","y":"b"}
@@ -374,6 +389,9 @@ func (s *story) play(line string) {
 	case d == nil:
 	case verb == "tidies":
 		d.clock[d.writer]++
+	case verb == "restates":
+		d.clock[d.writer]++
+		s.AddRestatement(clock.Dot{Writer: d.writer, Seq: d.clock[d.writer]}, "k", rest, s.view(d, d.keys))
 	case verb == "restores":
 		d.name += " anew"
 	case verb == ">":

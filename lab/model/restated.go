@@ -39,3 +39,10 @@ func (k *key) checkRestatements() {
 		}
 	}
 }
+
+// lostWithItsPut reports whether e is a restatement, and the entry holds a put that it may complete, whose document may have lost to a claim.
+func (k *key) lostWithItsPut(e *edit, entry *Entry) bool {
+	return e.Op == Restate && entry.Reason == LostClaim && slices.ContainsFunc(k.edits, func(put *edit) bool {
+		return put.Op == Put && put.sameList(e) && e.holds(put) && slices.Contains(k.entriesOf(put), entry) && k.mayLoseItsDocument(put)
+	})
+}

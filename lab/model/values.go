@@ -122,6 +122,9 @@ func (k *key) whatReplaces(v *value) (Rule, *edit) {
 		if !k.stands(r) || v.increment && !r.ends() && k.wasSettled(r) { // a set that was discarded sets nothing
 			continue
 		}
+		if r.leavesInConflict(v) && k.of(r).quarantined { // it had only gone on beating the value
+			continue
+		}
 		if !v.increment || r.ends() {
 			return NothingComesBack, r
 		}
@@ -197,7 +200,8 @@ func (k *key) checkQuarantined(l listing) {
 	rule := ListedForACause
 	for _, v := range k.sourcesOf(l.atom) {
 		seenByADelete := k.stands(v.edit) && slices.ContainsFunc(v.replace, func(d *edit) bool { return d.ends() && k.stands(d) })
-		if !k.mayBeQuarantinedAs(v.edit, l.entry.Reason) || l.entry.Reason == Deleted && seenByADelete {
+		hasCause := k.mayBeQuarantinedAs(v.edit, l.entry.Reason) || k.lostWithItsPut(v.edit, l.entry)
+		if !hasCause || l.entry.Reason == Deleted && seenByADelete {
 			continue
 		}
 		settled := slices.ContainsFunc(v.settledBy, func(s *edit) bool { return (s.Entry.ID == l.entry.ID || v.edit.Op == Increment) && k.stands(s) })

@@ -101,7 +101,7 @@ func (f *fleet) openUpstream() (u *upstream, err error) {
 	}
 	u.rounds = rounds.New(u, u, slog.Default())
 	u.feed = u.rounds.Feed()
-	return u, u.feed.Seek(string(u.sink().Position()))
+	return u, u.feed.Seek(string(u.sink().Position(host.Peer{})))
 }
 
 func (u *upstream) sink() rounds.Sink { return rounds.Sink{Store: u.leaf.Store, Keys: u.leaf} }

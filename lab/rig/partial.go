@@ -77,7 +77,7 @@ func (p *partialRun) fetch() (err error) {
 	p.closers = append(p.closers, func() error { defer p.holder.Close(); return p.leaf.Close() })
 	for i := 0; i < sampledShares && err == nil; i++ {
 		p.sources = append(p.sources, extract.NewSource(p.up.Store, shareOf(i), extract.Sizes{}))
-		err = p.sources[i].Seek(string(p.holder.Position()))
+		err = p.sources[i].Seek(string(p.holder.Position(true)))
 	}
 	return errors.Join(err, p.report("the first fetch", 1, func(int) error { return nil }), p.leaf.Resume())
 }

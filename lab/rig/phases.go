@@ -40,6 +40,7 @@ var Phases = []Phase{
 	{"take-in-runs", "row", true, returned, takeInRuns},
 	{"merge-tables", "row", true, returned, mergeTables},
 	{"receive-live", "change", false, returned, receiveLive},
+	{"rebuild-by-tail", "row", false, stayed, rebuildByTail},
 	{"fold", "row", false, stayed, fold},
 	{"judge-claims", "claim", false, stayed, judgeClaims},
 	{"fold-claims", "claim", false, stayed, foldClaims},
@@ -124,22 +125,27 @@ func (n *node) rebuild(m meter) error {
 		if err != nil {
 			return err
 		}
-		builder, err := n.Shelf().Build(n.ctx, manifest, n.snapshot())
-		if err != nil {
-			return err
-		}
-		defer builder.Close()
-		for _, i := range builder.Missing() {
-			if err := builder.Apply(n.ctx, i, builder.Since(i), got.Ranges[i]); err != nil {
-				return err
-			}
-		}
-		built, err := builder.Finish(n.ctx)
-		if err != nil {
-			return err
-		}
-		return n.swap(built)
+		return n.build(manifest, got.Ranges, nil, n.swap)
 	})
+}
+
+// build applies each range's difference, and hands over the result.
+func (n *node) build(manifest *snapshot.Manifest, ranges [][]byte, tail snapshot.Tail, use func(*snapshot.Snapshot) error) error {
+	builder, err := n.Shelf().Build(n.ctx, manifest, n.snapshot())
+	if err != nil {
+		return err
+	}
+	defer builder.Close()
+	for _, i := range builder.Missing() {
+		if err := builder.ApplyWith(n.ctx, i, builder.Since(i), ranges[i], tail); err != nil {
+			return err
+		}
+	}
+	built, err := builder.Finish(n.ctx)
+	if err != nil {
+		return err
+	}
+	return use(built)
 }
 
 // writeBacklog makes the real depot's writes of the outage, as the net effect of each five minutes.
@@ -256,6 +262,16 @@ func receiveLive(n *node, m meter) (c Count, err error) {
 	})
 }
 
+// closeTotals has some depots do that, as they would on hearing of a ballot.
+func (n *node) closeTotals(of func(int) bool) (err error) {
+	for depot := 0; err == nil && depot < Depots; depot++ {
+		if last := n.Seq(writerOf(depot)); of(depot) {
+			err = n.feed([]crdt.Span{{Writer: writerOf(depot), From: last, To: last + 1, Rows: closingRows(depot, last+1)}})
+		}
+	}
+	return errors.Join(err, n.tidy())
+}
+
 // fold is the compaction that follows the return, at a node that stayed.
 func fold(n *node, m meter) (Count, error) {
 	tails, tailsErr := tailsFile.load(n.Rig)
@@ -264,12 +280,8 @@ func fold(n *node, m meter) (Count, error) {
 	if err = errors.Join(tailsErr, ownErr, err); err == nil {
 		err = n.takeIn(slices.Concat(backlogs, own))
 	}
-	for depot := 0; err == nil && depot < Depots; depot++ {
-		last := n.Seq(writerOf(depot))
-		err = n.feed([]crdt.Span{{Writer: writerOf(depot), From: last, To: last + 1, Rows: closingRows(depot, last+1)}})
-	}
 	if err == nil {
-		err = n.tidy()
+		err = n.closeTotals(everyone)
 	}
 	if err == nil {
 		err = n.compact(m)

@@ -15,8 +15,10 @@ import (
 // recoverWithin is how long a depot may go on refusing writes once its disk works again.
 const recoverWithin = 5 * time.Second
 
-// scratchFile takes the undecided transactions that outgrow their memory.
-const scratchFile = "snapshots/scratch"
+// isScratch reports whether a file takes undecided transactions that have outgrown their memory, or is one of an annex.
+func isScratch(name string) bool {
+	return name == "snapshots/scratch" || strings.HasPrefix(name, "claims")
+}
 
 // areas are the parts of a data folder.
 var areas = []string{"log", "overlay", "ledger", "receipts", "snapshots", "superblock", "vote", "aside", "lapsed"}
@@ -69,6 +71,7 @@ type disk struct {
 	// listed is the values that have been listed under its depot's name while it was in use.
 	listed       supersededList
 	dropped      []store.Superseded // which a list shows only from their epoch on
+	filesWounded bool               // one that has a client's file has been damaged
 	asideWounded bool               // a file of theirs has been damaged
 
 	// owedEpoch is the oldest epoch that it may serve, if it began empty.
@@ -131,7 +134,7 @@ func (k *disk) change(op, name string, call func() error) error {
 // Create implements [vfs.FS].
 func (k *disk) Create(name string) (vfs.File, error) {
 	f := &file{disk: k, name: name}
-	if name == scratchFile {
+	if isScratch(name) {
 		k.marks[markSpilled]++
 	}
 	if name == "superblock.tmp" || name == "ends.tmp" { // the second amends a superblock with the end of the log
@@ -196,7 +199,7 @@ type file struct {
 
 func (f *file) ReadAt(b []byte, at int64) (int, error) {
 	if f.disk.readFails != nil && f.disk.readFails() {
-		if f.name == scratchFile {
+		if isScratch(f.name) {
 			f.disk.marks[markScratchFailed]++
 		}
 		return 0, memfs.ErrInjected

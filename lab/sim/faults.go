@@ -31,7 +31,7 @@ func (s *swarm) startFaults() {
 		kinds = append(kinds, s.wipe, s.wipe, s.wipeBesideLaggards, s.restoreCopy, s.restoreCopy, s.restoreBackup, s.startNamesake, s.destroyWithHeir)
 	}
 	kinds = slices.DeleteFunc(kinds, func(func(*depot)) bool { return s.oneIn(2) })
-	kinds = append(kinds, s.isolate, s.crashAtStep)
+	kinds = append(append(kinds, s.isolate, s.crashAtStep), s.moreFaults...)
 	if !s.homecomings.Off && s.homecomings.LeastRows > 0 {
 		kinds = append(kinds, s.returnTogether, s.spoilHomecoming)
 	}

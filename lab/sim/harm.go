@@ -159,7 +159,7 @@ func (s *swarm) copyOf(d *depot) *disk {
 		w.copied, d.disk.copiedInDoubt = true, true
 	}
 	k := s.diskOf(d.disk.Clone())
-	k.empty, k.mayBeOld = d.disk.empty, d.disk.mayBeOld
+	k.empty, k.mayBeOld, k.filesWounded = d.disk.empty, d.disk.mayBeOld, d.disk.filesWounded
 	for _, writer := range d.disk.writers {
 		for _, w := range s.model.writes[writer] {
 			s.copied.Raise(w.last())

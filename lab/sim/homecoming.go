@@ -18,10 +18,13 @@ const (
 	logDrafted     = "drafted a homecoming"
 	logFoldedShard = "folded a shard"
 	logJoined      = "joined a homecoming's shards"
+	logConfirmed   = "confirmed a homecoming's shards"
+	logAbsentee    = "accepting as an absentee"
 )
 
 const (
 	markCameHome      = "homecoming: committed"
+	markSharedOut     = "compact: a slow fold was shared out"
 	markFirstCameHome = "homecoming: the first of its history committed"
 )
 
@@ -65,11 +68,14 @@ func (d *depot) followHomecoming(r slog.Record) {
 			*cuts = homecomingCuts{map[*depot]catchUp{}, map[epoch.ID]clock.Vector{}}
 		}
 		cuts.byLeader[d] = s.shared()
+	case "sharing out a slow fold": // its cut is an ordinary one
+		s.marks[markSharedOut]++
+		delete(cuts.byLeader, d)
 	case logDrafted: // disks may have lost some of it meanwhile
 		cuts.byLeader[d] = cuts.byLeader[d].within(s.survivingInAMajority())
 	case logJoined:
 		for a := range r.Attrs {
-			if id, ok := a.Value.Any().(epoch.ID); ok {
+			if id, ok := a.Value.Any().(epoch.ID); ok && cuts.byLeader[d].clock != nil {
 				cuts.byCandidate[id] = cuts.byLeader[d].clock
 			}
 		}
@@ -126,7 +132,7 @@ func (s *swarm) leaveFor(spell time.Duration, d *depot) {
 
 // spoilHomecoming strikes at one of its steps: the depot that took it, or any other.
 func (s *swarm) spoilHomecoming(other *depot) {
-	step := pick(s, logCalling, logSealed, logHandedIn, logDrafted, logFoldedShard, logJoined)
+	step := pick(s, logCalling, logSealed, logHandedIn, logDrafted, logFoldedShard, logJoined, logConfirmed, logAbsentee)
 	s.ambush(step, pick(s, 0, 100*time.Millisecond+4*s.path.Delay), func(d *depot) {
 		pick(s, s.crash, s.crash, s.isolate, s.pause, s.flap, s.fillDisk)(pick(s, d, d, other))
 	})

@@ -100,7 +100,7 @@ func (d *depot) begin(work, done func()) {
 // those that sync the log, those of a repair, and those of a judgement, behind which the loop would sleep.
 func (d *depot) mayHoldUp(op, name string, yield func(struct{}) bool) {
 	k := d.disk
-	locksOutWriters := k.rotten || name == scratchFile || inLog(name) && (op == "write" || op == "sync")
+	locksOutWriters := k.rotten || isScratch(name) || inLog(name) && (op == "write" || op == "sync")
 	if locksOutWriters || k.dead || !d.s.slowDisks || d.s.settling || !d.s.oneIn(4) {
 		return
 	}

@@ -72,6 +72,9 @@ var logMarks = []struct{ phrase, mark string }{
 	{logHandedIn, "homecoming: a bundle handed in"},
 	{logFoldedShard, "homecoming: a shard folded"},
 	{logJoined, "homecoming: joined"},
+	{logConfirmed, "homecoming: confirmed"},
+	{logAbsentee, "homecoming: an absentee accepted"},
+	{"announcing the next epoch", "compact: announced a hash"},
 	{"handing in other depots' changes", "homecoming: a proxy's bundle"},
 	{"dropped out of a homecoming", "homecoming: a folder dropped out"},
 	{"giving up a homecoming", "homecoming: given up"},
@@ -194,7 +197,7 @@ func (l *listener) Handle(_ context.Context, r slog.Record) error {
 	says := func(phrase string) bool { return strings.Contains(r.Message, phrase) }
 	mayFearLoss := d.disk.holed || d.disk.logWounded // a crash may have torn the log's other file
 	speaksOfDamage := slices.ContainsFunc(rotAlarms, says)
-	if slices.ContainsFunc(falseAlarms, says) || speaksOfDamage && !d.disk.rotten || says("LOST") && !mayFearLoss {
+	if slices.ContainsFunc(falseAlarms, says) || speaksOfDamage && !d.disk.rotten && !(d.disk.filesWounded && says("a file was damaged")) || says("LOST") && !mayFearLoss {
 		s.failf("%s raises a false alarm: %s", d.Name, r.Message)
 	}
 	d.disk.alarmed = d.disk.alarmed || speaksOfDamage

@@ -226,17 +226,19 @@ func (m *reference) fold(parent, next *modelEpoch) error {
 			next.eras[writer] = crdt.Frozen
 		}
 	}
-	if next.Cuts == nil && next.Format != epoch.Format8 { // no depot made this manifest
-		next.Cuts = parent.Cuts.Then(next.Cut, next.eras)
+	if next.Format != epoch.Format8 { // the model keeps them all in memory, where a depot's manifest has only the latest
+		whole := *next.Manifest
+		whole.Cuts, next.Manifest = parent.Cuts.Then(next.Cut, next.eras), &whole
 	}
 	at := &crdt.Folding{
 		Parent: parent.Cut, Cut: next.Cut, ParentCuts: parent.Cuts, NewCuts: next.Cuts, Closes: next.eras, Verdicts: before.verdicts, Backlogs: next.OwnBacklogs(),
-		Time: next.Time, Doubt: next.Doubt, ParentTime: parent.Time, ParentFormat: parent.Format, NewFormat: next.Format,
+		Time: next.Time, Doubt: next.Doubt, ParentTime: parent.Time, ParentFormat: parent.Format, NewFormat: next.Format, Absent: epoch.IndexAbsences(next.Absent),
 	}
 	at.Lapses.Wanted, next.lapsed = everyWriter, map[string][]crdt.Lapsed{}
 	for _, key := range slices.Concat(m.keys, m.txnKeys) {
 		changed := len(m.between(key, parent.Cut, next.Cut)) > 0 || at.Rewrites(parent.docs[key])
 		if changed || parent.committed(key).Unsettled() || (&crdt.Folding{Time: parent.Time, Doubt: parent.Doubt}).Doubts(parent.docs[key]) {
+			at.Key = key
 			next.docs[key] = new(crdt.State).Fold(nil, before.entries(key), at)
 			next.lapsed[key], _ = at.Lapses.Take(nil) // it has no long values to load
 			pruned := crdt.Join(nil, parent.docs[key], crdt.Prune(m.between(key, parent.Cut, next.Cut)))
@@ -521,3 +523,6 @@ func (o outlook) plan(r *request, writer clock.WriterID) (*write, api.Code) {
 	from := max(o.clock[writer], 1) // a writer's first change introduces it
 	return &write{request: r, writer: writer, from: from, to: from + clock.Seq(len(r.edits)), saw: o.clock}, ""
 }
+
+// Outlook is that of the epoch with nothing on top of it.
+func (e *modelEpoch) Outlook() crdt.Outlook { return crdt.Committed(e.Cut).In(e.Format, e.Cuts) }

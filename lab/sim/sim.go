@@ -123,6 +123,9 @@ type swarm struct {
 
 	homecomingCuts homecomingCuts
 
+	// moreFaults are kinds that a test adds.
+	moreFaults []func(*depot)
+
 	faults   faults
 	harm     harm
 	clients  clients

@@ -50,3 +50,18 @@ func TestHistoriesWithSlowDepots(t *testing.T) {
 		}
 	}
 }
+
+// These are the usual faults, in swarms whose folds all take so long that they are shared out.
+func TestHistoriesWithSlowFolds(t *testing.T) {
+	playBookings(t, markSharedOut, func(s *swarm) {
+		s.found(3 + s.rng.IntN(5))
+		s.form()
+		for _, d := range s.depots {
+			d.foldTakes = s.between(8*time.Second, time.Minute)
+		}
+		s.startClients()
+		s.startFaults()
+		s.repeat(10*time.Second, func() { s.compact(pick(s, s.depots...)) })
+		s.world.Run(30 * time.Second)
+	})
+}

@@ -69,14 +69,21 @@ func TestAHubDiesWhileDepotsRejoinThroughIt(t *testing.T) {
 		for _, mend := range mends[:len(away)] {
 			mend()
 		}
-		fetching := func() bool {
-			rejoin := away[0].replica.Status(false).Rejoin
-			return rejoin != nil && rejoin.Target.Number > away[0].disk.epoch
+		// A fetch may begin and end between two ticks, so the hub cannot wait for one.
+		before, died := away[0].disk.epoch, false
+		strike := func() {
+			died = away[0].disk.epoch == before
+			s.destroy(doomed)
 		}
-		if !s.world.RunUntil(fetching, time.Minute) {
-			s.failf("no fetch was seen:%s", s.describe())
+		s.faults.ambushes = map[string]func(*depot){logFetching: func(d *depot) {
+			if d == away[0] {
+				delete(s.faults.ambushes, logFetching)
+				s.after(0, strike)
+			}
+		}}
+		if !s.world.RunUntil(func() bool { return died }, time.Minute) {
+			s.failf("the hub did not die during a fetch:%s", s.describe())
 		}
-		s.destroy(doomed)
 	})
 }
 

@@ -25,6 +25,8 @@ type Node struct {
 
 	// Site, unless it is empty, is shared by the nodes on one local network.
 	Site string
+	// FindsRates has its host know the speeds of its path, as a real one does once that has been full.
+	FindsRates bool
 	// Sent and Received count the bytes of frames' bodies, as they are handed
 	// to Send and to the handler. Dials counts calls of Dial. Tests may reset them.
 	Sent, Received Traffic
@@ -214,6 +216,14 @@ func (n *Node) Queued(link host.Link) int {
 func (n *Node) IsLocal(link host.Link) bool {
 	p := n.links[link]
 	return n.Site != "" && p != nil && p.back != nil && p.back.node.Site == n.Site
+}
+
+// Rates implements [host.Host].
+func (n *Node) Rates() host.Rates {
+	if !n.FindsRates {
+		return host.Rates{}
+	}
+	return host.Rates{Up: float64(n.Path.UplinkBytesPerSec), Down: float64(n.Path.DownlinkBytesPerSec)}
 }
 
 // Departed implements [host.Host].

@@ -94,3 +94,28 @@ func TestCondensedHistoryKeepsThePatchesAndTheSizesOfSums(t *testing.T) {
 		}
 	}
 }
+
+func TestSlicesHaveTheNetEffectInTheOrderOfItsLastWrites(t *testing.T) {
+	const depot, from, to, count = 2, 500, 30_500, 6
+	w := mustNew(t, Spec{Name: "scatter", Seed: 8, Depots: 6, Docs: 2000, Rate: 10})
+	var sliced, inRealTime []map[int][]Write
+	for i, writes := range w.InSlices(depot, from, to, count) {
+		start := int64(from + i*(to-from)/count)
+		sliced = append(sliced, map[int][]Write{depot: writes})
+		inRealTime = append(inRealTime, map[int][]Write{depot: w.NetEffectWithDeletes(depot, start, start+(to-from)/count)})
+	}
+	got, _ := epochAfter(sliced)
+	if want, _ := epochAfter(inRealTime); !reflect.DeepEqual(got, want) {
+		t.Error("the slices leave other values or sums, or leave them at other times")
+	}
+	rows := func(effects ...map[int][]Write) (n int) {
+		for _, effect := range effects {
+			cells, _ := epochAfter([]map[int][]Write{effect})
+			n += len(cells)
+		}
+		return n
+	}
+	if got, want := rows(sliced...), rows(map[int][]Write{depot: w.NetEffectWithDeletes(depot, from, to)}); got != want {
+		t.Errorf("the slices have %d rows, and the whole %d", got, want)
+	}
+}

@@ -26,6 +26,40 @@ func (w *Workload) NetEffectWithDeletes(depot int, from, to int64) []Write {
 	return s.writes
 }
 
+// InSlices is [Workload.NetEffectWithDeletes] in so many equal slices of time. Each field's last value, and each counter's sum, is
+// in the slice in which it was last written. If each slice spreads before the next is sent, only values of one slice can race.
+func (w *Workload) InSlices(depot int, from, to int64, count int) [][]Write {
+	type place struct {
+		summaryKey
+		field int // of a patch
+	}
+	last := map[place]int{}
+	for index := from; index < to; index++ {
+		write, slice := w.Write(depot, index), int((index-from)*int64(count)/(to-from))
+		for f, v := range write.Set {
+			if v != 0 || write.Op != Patch {
+				last[place{summaryKey{write.Doc, write.Op}, f}] = slice
+			}
+		}
+	}
+	all := make([][]Write, count)
+	for _, write := range w.NetEffectWithDeletes(depot, from, to) {
+		key := summaryKey{write.Doc, write.Op}
+		for slice := range all {
+			part := write
+			for f := range part.Set {
+				if last[place{key, f}] != slice {
+					part.Set[f] = 0
+				}
+			}
+			if part.Set != [Fields]Value{} || write.Op != Patch && last[place{key, 0}] == slice {
+				all[slice] = append(all[slice], part)
+			}
+		}
+	}
+	return all
+}
+
 // History returns the net effect of the edits in some hours before write number
 // 0, so that a swarm can be made to look old. It has every increment, since a
 // counter may remember each depot that ever added to it. A field forgets its

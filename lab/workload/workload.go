@@ -125,6 +125,9 @@ func New(spec Spec) (*Workload, error) {
 	return w, nil
 }
 
+// SharesKeys reports whether any depot writes any key.
+func (w *Workload) SharesKeys() bool { return w.anywhere }
+
 // WritesPerHour returns how many writes one depot makes in an hour.
 func (w *Workload) WritesPerHour() int64 { return int64(w.Rate) * 3600 }
 

@@ -1,6 +1,7 @@
 """Each call, at a node that stays up."""
 
 import datetime
+import io
 import math
 import pathlib
 import re
@@ -34,6 +35,17 @@ class TestCalls(SwarmTest):
             self.assertEqual((read["key"], read["doc"], read["version"]), (key, doc, receipt["version"]))
             self.assertIn(key, [found["key"] for found in self.db.scan(key)])
         self.assertEqual([found["key"] for found in self.db.scan()], sorted(keys, key=str.encode))
+
+    def test_files_come_back_as_they_went(self) -> None:
+        for content in (b"", bytes(range(256)) * 5000):
+            source, out = io.BytesIO(b"skipped" + content), io.BytesIO()
+            source.seek(7)
+            receipt = self.db.put_file("visit/7 ⚓", source)
+            self.assertEqual((self.db.get_file("visit/7 ⚓", out), out.getvalue()), (receipt["upload"], content))
+            self.assertEqual([(f["key"], f["size"]) for f in self.db.files("visit/")], [("visit/7 ⚓", len(content))])
+        self.db.delete_file("visit/7 ⚓")
+        with self.assertRaises(tideline.NotFound):
+            self.db.get_file("visit/7 ⚓", io.BytesIO())
 
     def test_edits_conditions_and_deadlines(self) -> None:
         version = self.db.put("crane/7", {"ship": "Ada"}, if_absent=True, ttl=datetime.timedelta(hours=1))["version"]
@@ -103,6 +115,12 @@ class TestCalls(SwarmTest):
         with self.assertRaises(tideline.PreconditionFailed):
             self.db.increment("@home/oslo/stock", {"left": -1}, min=0)
         self.assertEqual(self.db.get("@home/oslo/stock")["doc"], {"left": 0})
+
+    def test_the_fleet_names_every_site(self) -> None:
+        self.join("bergen", self.oslo)
+        wanted = {"bergen": "current", "oslo": "current"}
+        until(lambda: {site["name"]: site["state"] for site in self.db.fleet()["sites"]} == wanted)
+        self.assertFalse(any("seconds_left" in site for site in self.db.fleet()["sites"]))
 
     def test_a_write_is_read_at_another_depot(self) -> None:
         there = self.client(self.join("bergen", self.oslo).api)

@@ -42,6 +42,12 @@ class TestFaults(SwarmTest):
             worker.result()
         self.assertEqual(self.count(), sum(made))
 
+    def test_an_upload_that_does_not_fit_is_refused(self) -> None:
+        full = {"status": 507, "code": "disk_full"}
+        for problem, want in ((full | {"nothing_written": True}, tideline.Refused), (full, tideline.OutcomeUnknown)):
+            with mock.patch("tideline._transport.Transport.call", side_effect=tideline.Refused(problem)):
+                self.assertRaises(want, self.db.put_file, "film", b"long")
+
     def test_a_write_whose_answer_is_lost_counts_once(self) -> None:
         losses = iter([True, True])
         proxy = self.enterContext(LossyProxy(self.oslo, lambda: next(losses, False)))

@@ -29,6 +29,7 @@ type command struct {
 	Do          string
 	Nodes       []int
 	BytesPerSec int64    // for "shape"; zero lifts the limit
+	RoundTripMs int      // likewise
 	Args        []string // for "start"
 }
 
@@ -88,7 +89,12 @@ func obey(s *swarm.Swarm, line []byte) (err error) {
 	case "heal":
 		s.Heal(nodes...)
 	case "shape":
-		s.Shape(swarm.Link{DownBytesPerSec: c.BytesPerSec, UpBytesPerSec: c.BytesPerSec})
+		if len(nodes) == 0 {
+			nodes = s.Nodes()
+		}
+		for _, n := range nodes {
+			n.Shape(swarm.Link{DownBytesPerSec: c.BytesPerSec, UpBytesPerSec: c.BytesPerSec, RoundTrip: time.Duration(c.RoundTripMs) * time.Millisecond})
+		}
 	case "compact":
 		_, err = swarm.Compact(ctx, nodes)
 	case "converge":

@@ -26,12 +26,14 @@ type Plan struct {
 	Format Format
 	// Dropping lists, in order, the writers whose beaten values the fold drops, each with the change after which it does.
 	Dropping []clock.Dot
+	// Absent is in order of name. It is empty until the parent is in format 11.
+	Absent []Absence
 }
 
 // PlanID tells apart the plans whose folds of one parent may take different values out of the documents.
 type PlanID [16]byte
 
-// ID leaves out the voters and the format.
+// ID leaves out the voters, the format and who is absent.
 func (p Plan) ID() PlanID {
 	return xxh3.Hash128(clock.AppendDots(AppendTime(AppendTime(p.Cut.Append(nil), p.Time), p.Doubt), p.Dropping)).Bytes()
 }

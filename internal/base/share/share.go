@@ -50,7 +50,11 @@ func (p Prefixes) Within(other Prefixes) Prefixes {
 }
 
 // Share is what a node may read and write. The zero Share is a depot's, and has every key.
-type Share struct{ Read, Write Prefixes }
+type Share struct {
+	Read, Write Prefixes
+	// Files is set in no certificate. It says that an extract has the descriptions of the files under Read.
+	Files bool
+}
 
 // New checks an operator's prefixes. With none at all, the share has every key.
 func New(read, write []string) (Share, error) {
@@ -62,7 +66,7 @@ func New(read, write []string) (Share, error) {
 			return Share{}, fmt.Errorf("prefix %.80q: use 1 to %d bytes of UTF-8", prefix, api.MaxKeyBytes)
 		}
 	}
-	s := Share{PrefixesOf(read...), PrefixesOf(write...)}
+	s := Share{Read: PrefixesOf(read...), Write: PrefixesOf(write...)}
 	for _, prefix := range s.Write {
 		if !s.Read.Has(prefix) {
 			return Share{}, fmt.Errorf("a leaf that writes %q must read it too", prefix)
@@ -75,13 +79,22 @@ func New(read, write []string) (Share, error) {
 }
 
 // Encode is like a URL's query, such as "read=a&read=b&write=a". It is empty for the zero Share.
-func (s Share) Encode() string { return url.Values{"read": s.Read, "write": s.Write}.Encode() }
+func (s Share) Encode() string {
+	encoded := url.Values{"read": s.Read, "write": s.Write}.Encode()
+	if s.Files {
+		return WithFiles + encoded
+	}
+	return encoded
+}
+
+// WithFiles starts the encoding of a share that has [Share.Files].
+const WithFiles = "files=1&"
 
 // Parse is the inverse of [Share.Encode]. It refuses anything else, since that may be a limit which a later release has added.
 func Parse(encoded string) (Share, error) {
 	values, _ := url.ParseQuery(encoded) // what it passes over will be missed below
 	s, err := New(values["read"], values["write"])
-	if err == nil && s.Encode() != encoded {
+	if s.Files = s.IsPartial() && values.Has("files"); err == nil && s.Encode() != encoded {
 		return Share{}, errors.New("this release does not understand the leaf's prefixes")
 	}
 	return s, err

@@ -80,9 +80,9 @@ func TestAPartGrantsNoMoreThanTheWhole(t *testing.T) {
 	whole, _ := New([]string{"port/", "ship/"}, []string{"port/oslo/", "ship/ada/"})
 	part, err := whole.Part([]string{"port/", "ship/ada/hold/", "ship/bo/"})
 	if want := (Share{Read: Prefixes{"port/", "ship/ada/hold/", "ship/bo/"}, Write: Prefixes{"port/oslo/", "ship/ada/hold/"}}); err != nil || !reflect.DeepEqual(part, want) {
-		t.Errorf("got %q, %v", part, err)
+		t.Errorf("got %v, %v", part, err)
 	}
 	if part, err := whole.Part([]string{"ship"}); err == nil {
-		t.Errorf("got %q", part)
+		t.Errorf("got %v", part)
 	}
 }

@@ -24,6 +24,7 @@ var ErrLost = errors.New("a scratch file did not read back")
 // file is written front to back, and closed when no leaf is left in it.
 type file struct {
 	vfs.File
+	name           string // to be removed when it is closed, unless it is empty
 	size, live     int
 	leaves         []*node // some have moved on since
 	calls          int     // that are under way
@@ -132,7 +133,11 @@ func (p *Pool) tidy() {
 	for len(p.spent) > 0 {
 		f := p.spent[0]
 		p.spent = p.spent[1:]
-		p.unlocked(func() { _ = f.Close() }) // nothing in it is wanted
+		p.unlocked(func() { // nothing in it is wanted
+			if _ = f.Close(); f.name != "" {
+				_ = p.disk.Remove(f.name) // else the next start does
+			}
+		})
 	}
 }
 

@@ -2,7 +2,7 @@
 //
 // A [Map] is a B+ tree for each first byte of its keys, whose leaves move to scratch files when its [Pool] is over budget.
 // About a thirtieth of its size stays in memory. A copy takes constant time, since the two
-// share each node until one of them changes it. Nothing outlives the process.
+// share each node until one of them changes it. Nothing outlives the process but pages that are [Saved].
 package spill
 
 import (
@@ -131,7 +131,7 @@ func stringOf(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b
 // indexed brings a branch's heads up to date with its bounds.
 func (n *node) indexed() *node {
 	if n.heads = make([]head, len(n.bounds)); len(n.bounds) > 0 {
-		n.skip = shared(n.bounds[0], n.bounds[len(n.bounds)-1])
+		n.skip = SharedBytes(n.bounds[0], n.bounds[len(n.bounds)-1])
 		copy(n.start[:], n.bounds[0])
 	}
 	for i, bound := range n.bounds {

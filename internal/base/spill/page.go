@@ -46,8 +46,8 @@ func headOf[Key string | []byte](key Key, skip int) head {
 
 func (h head) less(o head) bool { return h.high < o.high || h.high == o.high && h.low < o.low }
 
-// shared counts the bytes with which two keys both begin.
-func shared[A, B string | []byte](a A, b B) (n int) {
+// SharedBytes counts the bytes with which two keys both begin.
+func SharedBytes[A, B string | []byte](a A, b B) (n int) {
 	for n < len(a) && n < len(b) && a[n] == b[n] {
 		n++
 	}
@@ -85,7 +85,7 @@ func (p *page) index() {
 		from := int32(at + lengthsBytes)
 		p.slots = append(p.slots, slot{from: from, to: from + int32(binary.LittleEndian.Uint32(p.data[at:]))})
 	}
-	p.setSkip(shared(p.key(0), p.key(len(p.slots)-1)))
+	p.setSkip(SharedBytes(p.key(0), p.key(len(p.slots)-1)))
 }
 
 func (p *page) setSkip(skip int) {
@@ -148,7 +148,7 @@ func (p *page) set(key []byte, value string) int {
 		p.data, p.waste, p.skip = p.data[:0], 0, len(key)
 		copy(p.start[:], key)
 	} else if i == 0 || i == len(p.slots) {
-		if skip := shared(key, p.prefix()); skip < p.skip {
+		if skip := SharedBytes(key, p.prefix()); skip < p.skip {
 			p.setSkip(skip)
 		}
 	}

@@ -20,7 +20,7 @@ func (pg *Page) Bytes() []byte { return (*[PageBytes]byte)(unsafe.Pointer(pg))[:
 // lately go to disk. A copy shares each page until one of the two edits it.
 //
 // It is not safe for concurrent use, but it and its copies may each have a goroutine.
-// It goes with a [Map], and shares that one's hurry and its fate. If either cannot be read back, every page reads as zeros from then on.
+// If one cannot be read back, every page reads as zeros from then on, and [Pages.Err] says why.
 type Pages struct {
 	// aisles has the pages that are at hand, and charts says where the others are.
 	// Whatever has another edition is shared, and must be copied before it is changed.
@@ -31,10 +31,14 @@ type Pages struct {
 
 	count        uint32
 	atHand, most int
-	beside       *Map
+	pool         *Pool
+	err          error
+	hurried      bool
 	family       *family
 	spares       *spares
 	borrowed     int // pages that the family is known to have borrowed
+
+	warmed uint64 // keeps [Pages.Warm] from being compiled away
 
 	// The rest is for pages_away.go.
 	held        *holdings
@@ -78,22 +82,25 @@ type family struct {
 
 var editions atomic.Uint64
 
-// NewPages returns none yet. The caller should close them, and then the map.
-func (m *Map) NewPages() *Pages {
+// NewPages returns none yet. The caller should close them.
+func (p *Pool) NewPages() *Pages { return p.pagesIn(&holdings{1, make([]held, 1)}) }
+
+// pagesIn starts a family.
+func (p *Pool) pagesIn(files *holdings) *Pages {
 	most := math.MaxInt32
-	if m.pool.disk != nil {
-		most = max(leastAtHand, m.pool.whole/4*3/PageBytes)
+	if p.disk != nil {
+		most = max(leastAtHand, p.whole/4*3/PageBytes)
 	}
-	return &Pages{edition: editions.Add(1), most: most, beside: m, family: &family{copies: 1}, held: &holdings{1, make([]held, 1)}}
+	return &Pages{edition: editions.Add(1), most: most, pool: p, family: &family{copies: 1}, held: files}
 }
 
-// Copy takes constant time. It needs a copy of the map.
-func (p *Pages) Copy(beside *Map) *Pages {
+// Copy takes constant time. The copy is in no hurry.
+func (p *Pages) Copy() *Pages {
 	p.edition, p.ownsAisles, p.ownsCharts = editions.Add(1), false, false
 	other := *p
-	other.edition, other.beside = editions.Add(1), beside
-	beside.pool.mu.Lock()
-	defer beside.pool.mu.Unlock()
+	other.edition, other.hurried = editions.Add(1), false
+	p.pool.mu.Lock()
+	defer p.pool.mu.Unlock()
 	other.spares = p.handOnSpares()
 	p.family.copies++
 	p.held.users++
@@ -102,14 +109,10 @@ func (p *Pages) Copy(beside *Map) *Pages {
 
 // Close gives back the memory and the disk that no copy shares.
 func (p *Pages) Close() {
-	pool := p.beside.pool
+	pool := p.pool
 	pool.mu.Lock()
-	defer pool.mu.Unlock()
-	if p.held.users--; p.held.users == 0 {
-		for _, h := range p.held.files {
-			pool.leave(h.pageFile)
-		}
-	}
+	defer p.unlock()
+	pool.letGo(p.held)
 	if p.family.copies--; p.family.copies == 0 {
 		pool.lend(-p.family.borrowed * PageBytes)
 		pool.leave(p.family.unfilled)
@@ -119,6 +122,26 @@ func (p *Pages) Close() {
 		p.family.spares = p.spares
 	}
 	p.aisles, p.charts, p.spares = nil, nil, nil
+}
+
+// Hurry is [Map.Hurry] for pages.
+func (p *Pages) Hurry() { p.hurried = true }
+
+// Err is why the pages have been lost, if they have.
+func (p *Pages) Err() error { return p.err }
+
+// unlock lets go of the pool, having done what others have left undone there.
+func (p *Pages) unlock() {
+	defer p.pool.mu.Unlock()
+	if !p.hurried && !p.pool.isTidy() {
+		p.pool.tidy()
+	}
+}
+
+// Tidy is [Pool.Tidy], unless they are in a hurry.
+func (p *Pages) Tidy() {
+	p.pool.mu.Lock()
+	p.unlock()
 }
 
 // Len is the number of the next page.
@@ -141,10 +164,36 @@ func (p *Pages) Read(n uint32) *Page {
 	return s.pages[n%shelfPages]
 }
 
+// Peek is like [Pages.Read], but returns zeros in place of a page that is not at hand.
+func (p *Pages) Peek(n uint32) *Page {
+	if s := p.shelfOf(n); s != nil && s.pages[n%shelfPages] != nil {
+		return s.pages[n%shelfPages]
+	}
+	return &zeros
+}
+
+var zeros Page
+
+// Warm brings some words, which are numbered through all the pages, into the processor's cache.
+// The processor waits for all of them at once, where their readers would each wait alone.
+func (p *Pages) Warm(words []uint32) {
+	const pageWords = uint32(len(Page{}))
+	var sum uint64
+	for _, word := range words {
+		if s := p.shelfOf(word / pageWords); s != nil {
+			sum += s.edition + uint64(uintptr(unsafe.Pointer(s.pages[word/pageWords%shelfPages])))
+		}
+	}
+	for _, word := range words {
+		sum += p.Peek(word / pageWords)[word%pageWords]
+	}
+	p.warmed = sum
+}
+
 // Edit returns a page that may be changed until the next [Pages.Trim] or [Pages.Copy].
 func (p *Pages) Edit(n uint32) *Page {
 	pg := p.Read(n)
-	if p.beside.err != nil {
+	if p.err != nil {
 		return new(Page)
 	}
 	s := p.shelfToEdit(n)
@@ -218,7 +267,7 @@ func (p *Pages) place(n uint32, pg *Page) {
 
 func (p *Pages) borrow() {
 	p.borrowed = min(p.borrowed+loanPages, p.most)
-	pool := p.beside.pool
+	pool := p.pool
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
 	if more := p.borrowed - p.family.borrowed; more > 0 {

@@ -2,6 +2,7 @@ package spill
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"math/bits"
 	"slices"
@@ -15,9 +16,9 @@ import (
 
 // A slot has a checksum, and then the page's number and the page.
 const (
-	sumBytes, numberBytes = 8, 4
-	slotBytes             = sumBytes + numberBytes + PageBytes
-	mostInBatch           = 128
+	sumBytes, numberBytes      = 8, 4
+	slotBytes                  = sumBytes + numberBytes + PageBytes
+	mostInBatch, mostReadAhead = 128, 8
 	// sweptPerPage slots are looked through for each page that is written. More than half of them are waste, so that gains on it.
 	sweptPerPage = 4
 )
@@ -35,7 +36,8 @@ type chart struct {
 // pageFile is written by one copy at a time, which has taken it from the [family].
 type pageFile struct {
 	file
-	users int // holdings, and the family or the writer while it is not full
+	users  int // holdings, and the family or the writer while it is not full
+	synced int // slots
 }
 
 // holdings is the files in which a copy has pages. The pool's lock guards its users.
@@ -74,21 +76,41 @@ func (p *Pages) move(n uint32, to spot) {
 
 // bringBack finds zeros in a page that has never been changed.
 func (p *Pages) bringBack(n uint32) *Page {
-	pg := p.spare().pages.take()
-	*pg = Page{}
-	if at := p.spotOf(n); at.file != 0 && p.beside.err == nil {
-		slot := p.room(1)
-		_, err := p.held.files[at.file].ReadAt(slot, int64(at.slot)*slotBytes)
-		number, isWhole := readSlot(slot)
-		p.beside.err = lossOf(err, isWhole && number == n)
-		copy(pg.Bytes(), slot[sumBytes+numberBytes:])
+	if at := p.spotOf(n); at.file != 0 && p.err == nil {
+		p.err = p.readFrom(n, at)
+	} else if p.err == nil {
+		pg := p.spare().pages.take()
+		*pg = Page{}
+		p.place(n, pg)
 	}
-	if p.beside.err != nil {
+	if p.err != nil {
 		p.aisles, p.atHand = nil, 0
 		return new(Page)
 	}
-	p.place(n, pg)
-	return pg
+	return p.Peek(n)
+}
+
+// readFrom reads a page. If the two before it are at hand, they are likely being read in order, so it takes some that follow too.
+func (p *Pages) readFrom(n uint32, at spot) error {
+	count := uint32(1)
+	if n >= 2 && p.Peek(n-1) != &zeros && p.Peek(n-2) != &zeros {
+		for int(count) < min(mostReadAhead, p.most/leastAtHand) && p.spotOf(n+count) == (spot{at.file, at.slot + uint16(count)}) && p.Peek(n+count) == &zeros {
+			count++
+		}
+	}
+	slots := p.room(int(count))
+	_, err := p.held.files[at.file].ReadAt(slots, int64(at.slot)*slotBytes)
+	for slot := range slices.Chunk(slots, slotBytes) {
+		number, isWhole := readSlot(slot)
+		if err := lossOf(err, isWhole && number == n); err != nil {
+			return err
+		}
+		pg := p.spare().pages.take()
+		copy(pg.Bytes(), slot[sumBytes+numberBytes:])
+		p.place(n, pg)
+		n++
+	}
+	return nil
 }
 
 // room returns a buffer for so many slots, which is good until the next call.
@@ -111,11 +133,11 @@ func readSlot(slot []byte) (n uint32, isWhole bool) {
 	return numberIn(slot), binary.LittleEndian.Uint64(slot) == xxh3.Hash(slot[sumBytes:])
 }
 
-// IsOverBudget reports whether [Pages.Trim] would do anything, if the map were in no hurry.
+// IsOverBudget reports whether [Pages.Trim] would do anything, if they were in no hurry.
 func (p *Pages) IsOverBudget() bool { return p.atHand > max(p.most, p.retryAt) }
 
 // Trim puts pages away until the rest fit the budget. Nothing else does, so it must be called often.
-// While the map is in a [Map.Hurry], it waits until they are over the budget by half.
+// In a [Pages.Hurry], it waits until they are over the budget by half.
 func (p *Pages) Trim() {
 	if p.IsOverBudget() {
 		p.trim()
@@ -123,7 +145,7 @@ func (p *Pages) Trim() {
 }
 
 func (p *Pages) trim() {
-	if p.beside.hurried && p.atHand <= max(p.most, p.retryAt)+p.most/2 || p.beside.err != nil {
+	if p.hurried && p.atHand <= max(p.most, p.retryAt)+p.most/2 || p.err != nil {
 		return
 	}
 	for p.retryAt = 0; p.IsOverBudget(); {
@@ -169,27 +191,39 @@ func (p *Pages) drop(n uint32) {
 
 // putAway writes some pages and drops them. It reports whether the disk took them.
 func (p *Pages) putAway(batch []uint32) bool {
-	f := p.takeFile()
-	if f == nil {
+	if p.write(batch, sweptPerPage*len(batch)) != nil {
 		return false
 	}
-	slots := p.sweep(sweptPerPage * len(batch))
+	for _, n := range batch {
+		p.drop(n)
+	}
+	return true
+}
+
+var errTooManyFiles = errors.New("there are too many scratch files")
+
+// write gives some pages new spots, having looked through so many slots for others to take along.
+func (p *Pages) write(batch []uint32, swept int) error {
+	f, err := p.takeFile()
+	if err != nil {
+		return err
+	}
+	slots := p.sweep(swept)
 	for _, n := range batch {
 		slots = appendSlot(slots, n, p.shelfOf(n).pages[n%shelfPages])
 	}
-	_, err := f.Write(slots)
+	_, err = f.Write(slots)
 	first := f.size / slotBytes
 	index := p.hold(f, len(slots))
-	isDone := err == nil && index <= math.MaxUint16
-	for i := 0; isDone && i < len(slots)/slotBytes; i++ {
-		p.move(numberIn(slots[i*slotBytes:]), spot{uint16(index), uint16(first + i)})
+	if err == nil && index > math.MaxUint16 {
+		err = errTooManyFiles
 	}
-	for i := 0; isDone && i < len(batch); i++ {
-		p.drop(batch[i])
+	for i := 0; err == nil && i < len(slots)/slotBytes; i++ {
+		p.move(numberIn(slots[i*slotBytes:]), spot{uint16(index), uint16(first + i)})
 	}
 	p.spare().buffer = slots
 	p.giveBack(f, err != nil) // after an error, its length is in doubt
-	return isDone
+	return err
 }
 
 // sweep looks through so many slots of a file that is mostly waste, and returns those that are still in use.
@@ -201,7 +235,7 @@ func (p *Pages) sweep(count int) (slots []byte) {
 		p.swept = spot{file: uint16(max(0, slices.IndexFunc(p.held.files, isSparse)))}
 	}
 	from, h := p.swept, p.held.files[p.swept.file]
-	if from.file == 0 {
+	if from.file == 0 || count == 0 {
 		return p.room(0)
 	}
 	count = min(count, h.slots-int(from.slot))
@@ -218,24 +252,21 @@ func (p *Pages) sweep(count int) (slots []byte) {
 	return slots
 }
 
-// takeFile returns one to write to, or nil. It does not wait for a copy that has the last: that one's disk may have stalled.
-func (p *Pages) takeFile() (f *pageFile) {
-	pool := p.beside.pool
+// takeFile returns one to write to. It does not wait for a copy that has the last: that one's disk may have stalled.
+func (p *Pages) takeFile() (f *pageFile, _ error) {
+	pool := p.pool
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
 	if f, p.family.unfilled = p.family.unfilled, nil; f != nil {
-		return f
+		return f, nil
 	}
-	created, err := pool.create()
-	if err != nil {
-		return nil
-	}
-	return &pageFile{file{File: created}, 1}
+	created, name, err := pool.createForPages()
+	return &pageFile{file: file{File: created, name: name}, users: 1}, err
 }
 
 // hold is for a file to which so many bytes have been written. It gives the copy holdings of its own, and returns the file's place there.
 func (p *Pages) hold(f *pageFile, bytes int) (index int) {
-	pool := p.beside.pool
+	pool := p.pool
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
 	if p.held.users > 1 {
@@ -263,13 +294,13 @@ func (p *Pages) hold(f *pageFile, bytes int) (index int) {
 }
 
 // fullBytes is the size at which a file takes no more. With one batch beyond that, its slots must still be counted in a [spot].
-func (p *Pages) fullBytes() int { return min(p.beside.pool.whole/filesPerBudget, 24<<20) }
+func (p *Pages) fullBytes() int { return min(p.pool.whole/filesPerBudget, 24<<20) }
 
 // giveBack ends the writing of a file, and lets go of those in which the copy has no pages left.
 func (p *Pages) giveBack(f *pageFile, hasFailed bool) {
-	pool := p.beside.pool
-	p.beside.lock()
-	defer p.beside.unlock()
+	pool := p.pool
+	pool.mu.Lock()
+	defer p.unlock()
 	if hasFailed || f.size >= p.fullBytes() || p.family.unfilled != nil {
 		pool.leave(f)
 	} else {
@@ -283,6 +314,14 @@ func (p *Pages) giveBack(f *pageFile, hasFailed bool) {
 	}
 	if p.held.files[p.swept.file].live == 0 { // another may take its place
 		p.swept = spot{}
+	}
+}
+
+func (p *Pool) letGo(h *holdings) {
+	if h.users--; h.users == 0 {
+		for _, h := range h.files {
+			p.leave(h.pageFile)
+		}
 	}
 }
 

@@ -17,18 +17,13 @@ type checkedPages struct {
 }
 
 func newChecked(pool *Pool, count uint32) checkedPages {
-	p := checkedPages{pool.NewMap().NewPages(), make([]uint64, count)}
+	p := checkedPages{pool.NewPages(), make([]uint64, count)}
 	p.Add(count)
 	return p
 }
 
 func (p checkedPages) fork() checkedPages {
-	return checkedPages{p.Copy(p.beside.Copy()), slices.Clone(p.want)}
-}
-
-func (p checkedPages) close() {
-	p.Close()
-	p.beside.Close()
+	return checkedPages{p.Copy(), slices.Clone(p.want)}
 }
 
 // churn edits a few pages far more often than the rest.
@@ -37,7 +32,7 @@ func (p checkedPages) churn(t *testing.T, dice *rand.Rand, steps int) {
 		p.Trim()
 		n := dice.IntN(1 + dice.IntN(len(p.want)))
 		if got := p.Read(uint32(n))[len(Page{})-1]; got != p.want[n] {
-			t.Errorf("page %d has %d; want %d (%v)", n, got, p.want[n], p.beside.Err())
+			t.Errorf("page %d has %d; want %d (%v)", n, got, p.want[n], p.Err())
 			return
 		}
 		if dice.IntN(3) > 0 {
@@ -61,13 +56,13 @@ func TestCopiesOfPagesGoTheirOwnWaysInBoundedMemoryAndDisk(t *testing.T) {
 		if other.Wait(); round%7 == 0 {
 			first, second = second, first
 		}
-		first.close()
+		first.Close()
 		first = second
 		if memory, disk := pool.Size(); memory > testBudget || disk > 3*count*slotBytes || first.atHand > 2*first.most {
 			t.Fatalf("in round %d, %d bytes take %d of memory and %d of disk", round, count*PageBytes, memory, disk)
 		}
 	}
-	first.close()
+	first.Close()
 	if memory, disk := pool.Size(); memory+disk != 0 {
 		t.Errorf("once closed, they take %d bytes of memory and %d of disk", memory, disk)
 	}
@@ -76,7 +71,7 @@ func TestCopiesOfPagesGoTheirOwnWaysInBoundedMemoryAndDisk(t *testing.T) {
 func TestPagesStayInMemoryWhileTheDiskIsFullAndAreLostIfItGarbles(t *testing.T) {
 	disk, dice := &badDisk{FS: memfs.New(1), full: true}, rand.New(rand.NewPCG(1, 0))
 	p := newChecked(NewPool(disk, "scratch", testBudget), 3000)
-	defer p.close()
+	defer p.Close()
 	if p.churn(t, dice, 1000); p.atHand < 2*p.most {
 		t.Fatalf("only %d pages are in memory", p.atHand)
 	}
@@ -88,7 +83,7 @@ func TestPagesStayInMemoryWhileTheDiskIsFullAndAreLostIfItGarbles(t *testing.T) 
 	for n := range p.Len() {
 		p.Edit(n)[0] = 1
 	}
-	if !errors.Is(p.beside.Err(), ErrLost) || *p.Read(p.Len() - 1) != (Page{}) {
-		t.Errorf("after a bad read they are not empty, or the error is %v", p.beside.Err())
+	if !errors.Is(p.Err(), ErrLost) || *p.Read(p.Len() - 1) != (Page{}) {
+		t.Errorf("after a bad read they are not empty, or the error is %v", p.Err())
 	}
 }

@@ -14,9 +14,11 @@ const maxSparePages = 64
 //
 // If the disk takes no more, or hangs, the leaves stay in memory: the maps' owners need them all the same.
 type Pool struct {
-	disk  vfs.FS
-	name  string
-	whole int // the budget of its leaves and its [Pages] together
+	disk vfs.FS
+	name string
+	// folder and prefix are for the files of [Pages], if those have names: see [Pool.NameFiles].
+	folder, prefix string
+	whole          int // the budget of its leaves and its [Pages] together
 
 	// mu is never held during a call to the disk, so one that stalls holds up only its caller.
 	mu             sync.Mutex
@@ -34,7 +36,8 @@ type Pool struct {
 	// retryAt is, once the disk has refused a leaf, the resident size at which to try it again.
 	retryAt int
 
-	creating bool // see [errBusy]
+	serial   uint64 // of the last file that has a name
+	creating bool   // see [errBusy]
 	// tidying says that some goroutine is in [Pool.tidy]. It alone uses the buffer.
 	tidying bool
 	buffer  []byte

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -25,6 +26,11 @@ type parting struct {
 func partingOf(side, other *view.View) parting {
 	p := parting{side: side, other: other.Overlay.Clock()}
 	p.cut, p.unshared = side.Cuts().FirstBeyond(p.other)
+	if m := side.Snapshot.Manifest(); m.Extract != nil && !m.Format.Before(epoch.Format11) { // it has few writers' past cuts, so any sum may hold one
+		if lacked := m.Cut.Beyond(p.other).Dots(); len(lacked) > 0 {
+			p.cut, p.unshared = 1, lacked[0]
+		}
+	}
 	p.lastShared = p.lastSharedEpoch(other.Snapshot.Manifest())
 	return p
 }

@@ -11,6 +11,9 @@
 //	queue.go     the turns that are due
 //	verdicts.go  the result
 //	tree.go      the ordered set beneath most of those, with table.go
+//	lists.go     whatever else the caller keeps
+//	foresee.go   waiting for memory less
+//	saved.go     all of it on disk, for a fold or a restart
 //
 // A method that is named for a record returns it to be read. It is not to be changed, and may or may not show later edits.
 // It is good until the next fork.
@@ -32,8 +35,6 @@ import (
 
 // Docket is not safe for concurrent use, but it and its forks may each have a goroutine.
 type Docket struct {
-	// Lists is for whatever else the caller must keep with it, under keys that begin with a letter.
-	Lists *spill.Map
 	// Ready has the transactions that may be due a turn, by their timestamps, and Due those that are due a verdict.
 	Ready, Due *Queue
 
@@ -42,9 +43,15 @@ type Docket struct {
 	*scratch
 }
 
+// layout must change with any record, and with what the caller keeps in one or in the lists. A saved docket with another is not used.
+const layout = 1
+
 // roots is what a fork starts from, besides the pages.
 type roots struct {
+	layout         uint32
 	writers, lines table
+	lists          [64]Ref // by their letters
+	freeNodes      Ref     // of those
 	lastWriter     Ref
 	// Records that are used alike share pages, so that the past can go to disk while the present stays.
 	present, nodes, history region
@@ -56,31 +63,39 @@ type scratch struct {
 	queues  [2]Queue
 	lately  [latelyFound]foundTxn
 	passing map[passage]passes
+	key     []byte // see [Lists.spell]
+	// These are for foresee.go.
+	wanted, hashes []uint32
+	refs           []Ref
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // New returns an empty docket within a pool's budget. The caller should close it.
 func New(pool *spill.Pool) *Docket {
-	lists := pool.NewMap()
-	d := open(lists, lists.NewPages(), pool.Budget()/queuesPerBudget/dueBytes)
+	d := open(pool.NewPages(), mostQueued(pool))
+	d.layout = layout
 	d.history.next = d.newPages(1) + nodeBytes/wordBytes // so that the zero Ref is a record of zeros, of any type
 	return d
 }
 
-func open(lists *spill.Map, pages *spill.Pages, mostQueued int) *Docket {
-	d := &Docket{Lists: lists, pages: pages, scratch: scratches.Get().(*scratch)}
-	d.Ready, d.Due = d.queues[0].open(lists, "\x01", mostQueued), d.queues[1].open(lists, "\x02", mostQueued)
+func mostQueued(pool *spill.Pool) int { return pool.Budget() / queuesPerBudget / dueBytes }
+
+func open(pages *spill.Pages, mostQueued int) *Docket {
+	d := &Docket{pages: pages, scratch: scratches.Get().(*scratch)}
+	d.Ready, d.Due = d.queues[0].open(d.Lists(), "[", mostQueued), d.queues[1].open(d.Lists(), "]", mostQueued)
 	return d
 }
 
+// Lists returns its own.
+func (d *Docket) Lists() *Lists { return (*Lists)(d) }
+
 // Fork returns a copy, which the caller should close. Its queues must be empty.
 func (d *Docket) Fork() *Docket {
-	if d.Ready.first() != nil || d.Due.first() != nil {
+	if !d.Ready.IsEmpty() || !d.Due.IsEmpty() {
 		panic("docket: forked with transactions still to be judged")
 	}
-	lists := d.Lists.Copy()
-	fork := open(lists, d.pages.Copy(lists), d.Due.most)
+	fork := open(d.pages.Copy(), d.Due.most)
 	fork.roots = d.roots
 	return fork
 }
@@ -88,7 +103,6 @@ func (d *Docket) Fork() *Docket {
 // Close gives back the docket's part of its pool.
 func (d *Docket) Close() {
 	d.pages.Close()
-	d.Lists.Close()
 	d.Ready.close()
 	d.Due.close()
 	d.lately, d.passing = [latelyFound]foundTxn{}, nil
@@ -98,6 +112,12 @@ func (d *Docket) Close() {
 
 // Pause is for between two steps of some work. It brings the memory within its budget.
 func (d *Docket) Pause() { d.pages.Trim() }
+
+// Hurry is [spill.Pages.Hurry].
+func (d *Docket) Hurry() { d.pages.Hurry() }
+
+// Tidy is [spill.Pages.Tidy].
+func (d *Docket) Tidy() { d.pages.Tidy() }
 
 // IsOverBudget reports whether a fork would write to disk at its first [Docket.Pause].
 func (d *Docket) IsOverBudget() bool { return d.pages.IsOverBudget() }
@@ -109,7 +129,7 @@ func (d *Docket) Err() error {
 	if d.isFull {
 		return errFull
 	}
-	return d.Lists.Err()
+	return d.pages.Err()
 }
 
 // Ref is where a record lies, in words. Zero is none.
@@ -127,7 +147,9 @@ func edit[T any](d *Docket, at Ref) *T {
 	return within[T](d.pages.Edit(uint32(at/pageWords)), at)
 }
 
-func within[T any](pg *spill.Page, at Ref) *T { return (*T)(unsafe.Pointer(&pg[at%pageWords])) }
+func within[T any](pg *spill.Page, at Ref) *T {
+	return (*T)(unsafe.Add(unsafe.Pointer(pg), at%pageWords*wordBytes))
+}
 
 func add[T any](d *Docket, in *region, record T) Ref {
 	at := d.reserve(in, int(unsafe.Sizeof(record)))

@@ -2,8 +2,11 @@ package docket
 
 import (
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -219,5 +222,26 @@ func TestADocketThatHasLostAFileSaysSoAndIsEmpty(t *testing.T) {
 	}
 	if left := slices.Collect(d.All()); !errors.Is(d.Err(), spill.ErrLost) || len(left) > 0 {
 		t.Errorf("it has %d transactions, and the error %v", len(left), d.Err())
+	}
+}
+
+// A saved docket is read back as it lay in memory, by whichever program starts next.
+func TestTheLayoutChangesWithTheRecords(t *testing.T) {
+	var shapes strings.Builder
+	var describe func(reflect.Type)
+	describe = func(of reflect.Type) {
+		if fmt.Fprint(&shapes, of.Kind(), of.Size()); of.Kind() == reflect.Array {
+			describe(of.Elem())
+		}
+		for i := 0; of.Kind() == reflect.Struct && i < of.NumField(); i++ {
+			shapes.WriteString(of.Field(i).Name)
+			describe(of.Field(i).Type)
+		}
+	}
+	for _, record := range []any{roots{}, Txn{}, Part{}, writer{}, line{}, Life{}, Batch{}, link{}, node{}, bucket{}, listNode{}} {
+		describe(reflect.TypeOf(record))
+	}
+	if got := crc32.ChecksumIEEE([]byte(shapes.String())); got != map[int]uint32{1: 0xcae13242}[layout] {
+		t.Errorf("the records have changed, so raise the layout from %d, and give it the checksum %#x here", layout, got)
 	}
 }

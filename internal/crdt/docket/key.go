@@ -22,18 +22,21 @@ type line struct {
 	lives  Ref  // the newest
 	edited list // see [Docket.TakeEdited]
 	traits Traits
+	newest uint32 // the hash of that life's incarnation
 }
 
 // Traits is bits that the caller keeps for a key.
 type Traits uint32
 
+func hashOfKey(name string) uint32 { return uint32(xxh3.HashString(name)) }
+
 // FindKey returns zero if no transaction has that key.
 func (d *Docket) FindKey(name string) Ref {
-	return d.lookUp(&d.lines, uint32(xxh3.HashString(name)), func(key Ref) bool { return read[line](d, key).key == 0 && d.Name(key) == name })
+	return d.lookUp(&d.lines, hashOfKey(name), func(key Ref) bool { return read[line](d, key).key == 0 && d.Name(key) == name })
 }
 
 // AddKey is for one that [Docket.FindKey] has not found.
-func (d *Docket) AddKey(name string) Ref { return d.addLine(0, name, uint32(xxh3.HashString(name))) }
+func (d *Docket) AddKey(name string) Ref { return d.addLine(0, name, hashOfKey(name)) }
 
 // Name is a key's.
 func (d *Docket) Name(key Ref) string { return d.Text(read[line](d, key).name) }
@@ -100,12 +103,16 @@ func (d *Docket) Life(at Ref) *Life { return read[Life](d, at) }
 
 // LifeOf makes one if there is none. It lies among those of its creator, so that the recent ones are together.
 func (d *Docket) LifeOf(key Ref, incarnation clock.Dot) Ref {
+	if l := read[line](d, key); l.newest == hashOfDot(incarnation) && d.Life(l.lives).Incarnation == incarnation && l.lives != 0 {
+		return l.lives
+	}
 	lives := d.writerOf(incarnation.Writer) + livesWithin
 	p := place{orderOf(incarnation.Seq), func(life Ref) int { return cmp.Compare(d.Life(life).Key, key) }}
 	life := d.find(lives, p)
 	if life == 0 {
 		life = add(d, &d.history, Life{Incarnation: incarnation, Key: key, earlier: read[line](d, key).lives})
-		edit[line](d, key).lives = life
+		l := edit[line](d, key)
+		l.lives, l.newest = life, hashOfDot(incarnation)
 		d.put(lives, p, life, anyLane)
 	}
 	return life

@@ -8,7 +8,6 @@ import (
 	"unsafe"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/spill"
 )
 
 // Queue has transactions, and gives out the earliest first. One that is added twice meanwhile comes out once.
@@ -18,7 +17,7 @@ type Queue struct {
 	next         int // in sorted
 	// Beyond the most, they are all put away in bundles, each under its first turn.
 	most    int
-	away    *spill.Map
+	away    *Lists
 	list    string
 	bundles int
 	// firstAway is the earliest turn in any.
@@ -56,7 +55,7 @@ func TurnOfKey(key string) Turn {
 	return Turn{int64(number(0) ^ 1<<63), clock.Dot{Writer: clock.WriterID(number(8)), Seq: clock.Seq(number(16))}}
 }
 
-func (q *Queue) open(away *spill.Map, list string, most int) *Queue {
+func (q *Queue) open(away *Lists, list string, most int) *Queue {
 	q.away, q.list, q.most = away, list, max(most, bundleTurns)
 	return q
 }
@@ -93,8 +92,8 @@ func (q *Queue) push(it due) {
 
 func isSooner(a, b due) bool { return a.Before(b.Turn) }
 
-// sort empties the heap.
-func (q *Queue) sort() {
+// Sort makes it quick to take many out.
+func (q *Queue) Sort() {
 	if len(q.heap) == 0 {
 		return
 	}
@@ -113,7 +112,7 @@ func (q *Queue) freeKey(first Turn) string {
 }
 
 func (q *Queue) putAway() {
-	q.sort()
+	q.Sort()
 	var b []byte
 	for bundle := range slices.Chunk(q.sorted[q.next:], bundleTurns) {
 		b = b[:0]
@@ -157,6 +156,9 @@ func (q *Queue) first() (first *due) {
 	}
 }
 
+// IsEmpty reports that it has no transaction.
+func (q *Queue) IsEmpty() bool { return q.first() == nil }
+
 // First returns the earliest turn, unless the queue is empty.
 func (q *Queue) First() (at Turn, found bool) {
 	if first := q.first(); first != nil {
@@ -168,7 +170,7 @@ func (q *Queue) First() (at Turn, found bool) {
 // Drain takes out the earliest transaction, again and again. More may be added meanwhile, at any turn.
 func (q *Queue) Drain() iter.Seq[Ref] {
 	return func(yield func(Ref) bool) {
-		q.sort()
+		q.Sort()
 		q.DrainUpTo(Turn{math.MaxInt64, clock.Dot{Writer: math.MaxUint64, Seq: math.MaxUint64}})(yield)
 	}
 }
@@ -201,7 +203,7 @@ func (q *Queue) Soonest(count int) iter.Seq[Ref] {
 		for q.bundles > 0 && len(q.sorted)-q.next+len(q.heap) < min(count, q.most/2) {
 			q.bringBack()
 		}
-		q.sort()
+		q.Sort()
 		for _, it := range q.sorted[q.next:] {
 			if q.bundles > 0 && q.firstAway.Before(it.Turn) || !yield(it.txn) {
 				return

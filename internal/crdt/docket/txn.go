@@ -31,6 +31,8 @@ type Txn struct {
 	Progress
 	// IsListed says that the [Docket.Lists] may have something under its name.
 	IsListed bool
+	// HasWaited says that it has at some time been left without a turn.
+	HasWaited bool
 
 	Ref    Ref
 	Record Text
@@ -84,6 +86,8 @@ func hashOf(n uint64) uint32 {
 	return uint32(n * goldenRatio >> 32)
 }
 
+func hashOfDot(d clock.Dot) uint32 { return hashOf(uint64(d.Writer) + uint64(d.Seq)) }
+
 // findWriter returns zero if there is none, which is an empty tree.
 func (d *Docket) findWriter(id clock.WriterID) Ref {
 	return d.lookUp(&d.writers, hashOf(uint64(id)), func(w Ref) bool { return read[writer](d, w).id == id })
@@ -108,11 +112,12 @@ type foundTxn struct {
 }
 
 func (d *Docket) recall(id clock.Dot) *foundTxn {
-	return &d.lately[hashOf(uint64(id.Writer)+uint64(id.Seq))%latelyFound]
+	return &d.lately[hashOfDot(id)%latelyFound]
 }
 
-// Foresee makes it quick to find what a transaction most likely builds on: the last contenders for its first few keys.
-func (d *Docket) Foresee(t *Txn) {
+// Recall makes it quick to find what a transaction most likely builds on: the last contenders for its first few keys.
+func (d *Docket) Recall(t *Txn) {
+	*d.recall(t.ID) = foundTxn{t.ID, t.Ref}
 	for at, n := t.parts, 0; at != 0 && n < latelyFound/4; at, n = d.Part(at).Next, n+1 {
 		if seats := read[tree](d, d.Part(at).Key); seats.count > 0 {
 			last := d.Txn(d.Part(seats.last[seats.count-1].record).Txn)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
 
 // Verdict is what has become of a transaction so far. Package crdt says what each means.
@@ -20,12 +21,29 @@ const (
 
 // Verdicts is a [Table] at one moment. It never changes. In its zero value every transaction stands.
 type Verdicts struct {
-	rows *verdictList[verdictRow] // by writer
+	groups *verdictGroups
+}
+
+// verdictGroups has the rows, by their writers' hashes. So a change copies little, however many writers there are.
+type verdictGroups struct {
+	edition uint64
+	rows    [32]*verdictList[verdictRow] // by writer
+}
+
+func (g *verdictGroups) of(w clock.WriterID) **verdictList[verdictRow] {
+	return &g.rows[int(hashOf(uint64(w))>>8)%len(g.rows)]
+}
+
+func (v Verdicts) row(w clock.WriterID) *verdictRow {
+	if v.groups == nil {
+		return nil
+	}
+	return (*v.groups.of(w)).find(uint64(w))
 }
 
 // Of returns a transaction's.
 func (v Verdicts) Of(txn clock.Dot) Verdict {
-	page := v.rows.find(uint64(txn.Writer)).find(uint64(txn.Seq / pageChanges))
+	page := v.row(txn.Writer).find(uint64(txn.Seq / pageChanges))
 	if page == nil {
 		return Stands
 	}
@@ -34,7 +52,7 @@ func (v Verdicts) Of(txn clock.Dot) Verdict {
 
 // AnyWaits reports whether one of a writer's transactions does, up to a change.
 func (v Verdicts) AnyWaits(last clock.Dot) bool {
-	row := v.rows.find(uint64(last.Writer))
+	row := v.row(last.Writer)
 	if row == nil {
 		return false
 	}
@@ -55,11 +73,11 @@ func (v Verdicts) AnyWaits(last clock.Dot) bool {
 //
 // What has been published is copied before it is changed.
 type Table struct {
-	rows    *verdictList[verdictRow]
+	groups  *verdictGroups
 	edition uint64 // what has this edition is not published yet
 }
 
-const pageChanges = 4096
+const pageChanges = 2048
 
 type verdictRow = verdictList[verdictPage]
 
@@ -106,22 +124,50 @@ func slotIn[T any](list **verdictList[T], key, edition uint64) **T {
 }
 
 // Get returns a transaction's verdict.
-func (t *Table) Get(txn clock.Dot) Verdict { return Verdicts{t.rows}.Of(txn) }
+func (t *Table) Get(txn clock.Dot) Verdict { return Verdicts{t.groups}.Of(txn) }
 
 // Set changes it.
 func (t *Table) Set(txn clock.Dot, verdict Verdict) {
-	if t.Get(txn) == verdict {
-		return
+	if t.Get(txn) != verdict {
+		four, shift := &t.pageToEdit(txn.Writer, uint64(txn.Seq/pageChanges)).bits[txn.Seq%pageChanges/4], txn.Seq%4*2
+		*four = *four&^(3<<shift) | byte(verdict)<<shift
 	}
-	row := slotIn(&t.rows, uint64(txn.Writer), t.edition)
-	page := slotIn(row, uint64(txn.Seq/pageChanges), t.edition)
+}
+
+func (t *Table) pageToEdit(w clock.WriterID, number uint64) *verdictPage {
+	if t.groups == nil {
+		t.groups = &verdictGroups{edition: t.edition}
+	} else if t.groups.edition != t.edition {
+		t.groups = &verdictGroups{t.edition, t.groups.rows}
+	}
+	page := slotIn(slotIn(t.groups.of(w), uint64(w), t.edition), number, t.edition)
 	if *page == nil {
 		*page = &verdictPage{edition: t.edition}
 	} else if (*page).edition != t.edition {
 		*page = &verdictPage{t.edition, (*page).bits}
 	}
-	four, shift := &(*page).bits[txn.Seq%pageChanges/4], txn.Seq%4*2
-	*four = *four&^(3<<shift) | byte(verdict)<<shift
+	return *page
+}
+
+// Append adds all of the table to b.
+func (t *Table) Append(b []byte) []byte {
+	for g := 0; t.groups != nil && g < len(t.groups.rows); g++ {
+		for i, rows := 0, t.groups.rows[g]; rows != nil && i < len(rows.keys); i++ {
+			for k, page := range rows.items[i].items {
+				b = wire.AppendUvarint(wire.AppendUint64(wire.AppendBool(b, true), rows.keys[i]), rows.items[i].keys[k])
+				b = append(b, page.bits[:]...)
+			}
+		}
+	}
+	return wire.AppendBool(b, false)
+}
+
+// Read is the inverse of Append, for an empty table.
+func (t *Table) Read(r *wire.Reader) {
+	for r.Bool() {
+		page := t.pageToEdit(clock.WriterID(r.Uint64()), r.Uvarint())
+		copy(page.bits[:], r.Fixed(len(page.bits)))
+	}
 }
 
 // editions are never used twice, so that a table and its fork cannot mistake each other's pages for their own.
@@ -130,8 +176,8 @@ var editions atomic.Uint64
 // Publish copies nothing.
 func (t *Table) Publish() Verdicts {
 	t.edition = editions.Add(1)
-	return Verdicts{t.rows}
+	return Verdicts{t.groups}
 }
 
 // Fork returns a copy in constant time.
-func (t *Table) Fork() Table { return Table{t.Publish().rows, editions.Add(1)} }
+func (t *Table) Fork() Table { return Table{t.Publish().groups, editions.Add(1)} }

@@ -23,6 +23,7 @@ type Share struct {
 	forLoop    time.Duration
 	crowdedFor time.Duration // how much longer clients are taken to crowd the processor
 	tally      tally
+	loopShare  float64
 }
 
 const (
@@ -37,6 +38,8 @@ const (
 	// Clients crowd the processor if they have so many more goroutines ready to run than there are cores.
 	// A busy loop has few ticks at which to count them, so that is remembered for a while.
 	fewSpare, crowdLasts = 3, time.Second
+	// loopShareOver smooths [Share.LoopShare].
+	loopShareOver = 5 * time.Second
 )
 
 // Tick is what a loop has to report at each of its ticks.
@@ -83,6 +86,16 @@ func (s *Share) Note(t Tick) {
 	}
 }
 
+// LoopShare is the part of the last few seconds in which the loop has had work in hand.
+func (s *Share) LoopShare() float64 {
+	if s == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.loopShare
+}
+
 func readyGoroutines() int {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(samples)
@@ -106,6 +119,7 @@ func (s *Share) note(t Tick, ready, cores int) {
 
 func (s *Share) review(cores int) {
 	sum := s.tally
+	s.loopShare = (s.loopShare*loopShareOver.Seconds() + sum.Busy.Seconds()) / (loopShareOver + sum.Took).Seconds()
 	if s.crowdedFor -= reviewEvery; sum.ready >= sum.ticks*(cores+fewSpare) {
 		s.crowdedFor = crowdLasts
 	}

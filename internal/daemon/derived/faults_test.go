@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,18 +24,36 @@ var doomed = func() (text string) {
 	return text
 }()
 
+// files reads a running depot's folder until two readings agree. One alone may mix moments, as no crash does.
+func (d *depot) files() (files map[string][]byte) {
+	nodetest.Eventually(d.T, "the folder stands still", func() bool {
+		var readings [2]map[string][]byte
+		for i := range readings {
+			readings[i] = map[string][]byte{}
+			d.must(nil, fs.WalkDir(os.DirFS(d.DataDir()), ".", func(path string, _ fs.DirEntry, err error) error {
+				if content, err := os.ReadFile(filepath.Join(d.DataDir(), path)); err == nil {
+					readings[i][path] = content
+				}
+				return err
+			}))
+		}
+		files = readings[0]
+		return maps.EqualFunc(files, readings[1], bytes.Equal)
+	})
+	return files
+}
+
 // crash leaves a depot stopped, with its files as they were just before. Every copy of a text in them is zeroed.
 func (d *depot) crash(spoiled string, beforeStop ...func()) {
 	image := fstest.MapFS{}
-	d.must(nil, fs.WalkDir(os.DirFS(d.DataDir()), ".", func(path string, entry fs.DirEntry, err error) error {
-		if content, err := os.ReadFile(filepath.Join(d.DataDir(), path)); err == nil {
-			for piece := range slices.Chunk([]byte(spoiled), 20) { // as it may be compressed here and there
+	for path, content := range d.files() {
+		for piece := range slices.Chunk([]byte(spoiled), 20) { // as it may be compressed here and there
+			if bytes.Contains(content, piece) {
 				content = bytes.ReplaceAll(content, piece, make([]byte, len(piece)))
 			}
-			image[path] = &fstest.MapFile{Data: content}
 		}
-		return err
-	}))
+		image[path] = &fstest.MapFile{Data: content}
+	}
 	for _, f := range beforeStop {
 		f()
 	}

@@ -35,6 +35,7 @@ func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
 	var named []aside.Named
 	var short, unlisted []string
 	var b backup.Writer
+	addFiles := func(backup.Writer) error { return nil }
 	err := errNewEpoch
 	for deadline := time.Now().Add(backupWait); errors.Is(err, errNewEpoch); {
 		var awaited api.View
@@ -45,7 +46,9 @@ func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
 			if v.Epoch().Number != awaited.Epoch.Number {
 				return errNewEpoch
 			}
-			named, short, err = l.Aside.NamedIn(ctx, v)
+			if named, short, err = l.Aside.NamedIn(ctx, v); err == nil && l.Files != nil {
+				addFiles, err = l.Files(ctx, v)
+			}
 			return err
 		})
 	}
@@ -81,6 +84,8 @@ func (l *Lists) Backup(ctx context.Context, w io.Writer) error {
 		})
 	}
 	if err := group.Wait(); err != nil {
+		return err
+	} else if err := addFiles(b); err != nil {
 		return err
 	}
 	return b.End()

@@ -15,10 +15,14 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 // Lists is safe for concurrent use.
 type Lists struct {
+	// Files, if set, is shown a backup's view. It returns what adds the bytes of that view's files.
+	Files  func(context.Context, *view.View) (add func(backup.Writer) error, err error)
 	Name   string
 	Aside  *aside.Aside
 	Lapsed *lapsed.Keeper

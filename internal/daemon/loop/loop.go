@@ -298,6 +298,9 @@ func (l *Loop) Departed(link host.Link) int64 { return l.net.Departed(link) }
 // IsLocal implements [host.Host].
 func (l *Loop) IsLocal(link host.Link) bool { return l.net.IsLocal(link) }
 
+// Rates implements [host.Host].
+func (l *Loop) Rates() host.Rates { return l.net.Rates() }
+
 // Quiet implements [host.Host].
 func (l *Loop) Quiet(link host.Link) time.Duration { return l.net.Quiet(link) }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/daemon/lists"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/blob"
 	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 	"github.com/tidewater-freight/tideline/internal/storage/extract"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -62,11 +64,21 @@ func OpenFolder(ctx context.Context, dataDir string) (*Backup, error) {
 		return nil, err
 	}
 	defer unlock.Close()
-	b, err := openCopy(ctx, func(dir string, _ store.Config) error { return os.CopyFS(dir, os.DirFS(dataDir)) })
+	b, err := openCopy(ctx, func(dir string, _ store.Config) error { return os.CopyFS(dir, withoutFiles{os.DirFS(dataDir)}) })
 	if saved, _, unread := commitlog.LoadSuperblock(vfs.ReadOnly(disk), ""); err == nil && unread == nil {
 		b.Node = saved.Name
 	}
 	return b, err
+}
+
+// withoutFiles is a data folder whose clients' files, which may be terabytes, are not listed.
+type withoutFiles struct{ fs.FS }
+
+func (w withoutFiles) ReadDir(name string) ([]fs.DirEntry, error) {
+	if name == blob.Dir {
+		return nil, nil
+	}
+	return fs.ReadDir(w.FS, name)
 }
 
 func openCopy(ctx context.Context, fill func(dir string, cfg store.Config) error) (_ *Backup, err error) {

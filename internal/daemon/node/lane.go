@@ -162,9 +162,9 @@ func (n *Node) TakeOverFrom(ctx context.Context, other *Node, wait time.Duration
 		if err := n.onLoop(ctx, func() { n.replica.LiftBudget(true) }); err != nil {
 			return err
 		}
-		id, _ := from.Epoch()
-		shown, now := from.ShownClock(), n.TimeOfDay() // the view's age stands for the writes that depots have made for it, and that it has yet to show
-		if err := n.hurryUntil(ctx, wait, n.replica.Hurry, func() bool { return n.AsOf().After(now) && n.showsAll(ctx, id.Number, shown) }); err != nil {
+		number, shown := from.AllChanges()
+		now := n.TimeOfDay() // the view's age stands for the writes that depots have made for it, and that it has yet to show
+		if err := n.hurryUntil(ctx, wait, n.replica.Hurry, func() bool { return n.AsOf().After(now) && n.showsAll(ctx, number, shown) }); err != nil {
 			return err // the fetch goes on, for the next try
 		}
 		return n.onLoop(ctx, func() { n.replica.LiftBudget(false) })

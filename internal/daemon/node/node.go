@@ -61,6 +61,9 @@ type Config struct {
 	// The link's capacity. Zero means unknown.
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
 	NoVote                                 bool
+	// Keeper and FileCacheBytes are as [replica.Config] explains.
+	Keeper         bool
+	FileCacheBytes int64
 	// Memory sizes the buffers and caches. Zero means [memory.Standard].
 	Memory memory.Budget
 	// Processor, if set, is told how much of it the node needs. The servers must have their clients give way to it.
@@ -110,6 +113,7 @@ type Node struct {
 	gate      gate
 	age       diskAge
 	name      string
+	log       *slog.Logger
 	alarms    func() []api.Alarm
 	tending   sync.WaitGroup // what runs beside the loop
 }
@@ -141,7 +145,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 	} else if cfg.Uptime == nil {
 		cfg.Uptime = machineUptime()
 	}
-	n := &Node{name: sc.Name, unlock: unlock, alarms: cfg.Alarms, stopped: make(chan struct{})}
+	n := &Node{name: sc.Name, log: sc.Log, unlock: unlock, alarms: cfg.Alarms, stopped: make(chan struct{})}
 	n.gate.set(nil)
 	hasRoom := func() error { return vfs.CheckRoom(disk, 0) }
 	if len(cfg.Leaf.Upstreams) > 0 {
@@ -166,8 +170,9 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Store: sc, Advertise: cmp.Or(cfg.Advertise, n.transport.Addr()), Seeds: cfg.Seeds, NoVote: cfg.NoVote, Follow: cfg.Follow, HomeWaits: cfg.HomeWaits,
 		Clocks: walltime.Machine{Slept: sleepClock(), Uptime: cfg.Uptime}, ClockWait: cfg.ClockWait, Sleep: time.Sleep,
 		JoinWithoutMajority: cfg.JoinWithoutMajority, CompactEvery: cfg.CompactEvery, Cores: cores.Count(), Hub: watch.NewHub(), Machine: machine.describe, Aside: cfg.Superseded, Lapsed: cfg.Lapsed,
-		Homecoming: cfg.Homecoming, Leaf: cfg.Leaf, Share: cred.Share(), Serial: func() string { return cred.Identity().Serial },
+		Homecoming: cfg.Homecoming, Busy: cfg.Processor.LoopShare, Leaf: cfg.Leaf, Share: cred.Share(), Serial: func() string { return cred.Identity().Serial },
 		UplinkBytesPerSec: cfg.UplinkBytesPerSec, DownlinkBytesPerSec: cfg.DownlinkBytesPerSec,
+		Keeper: cfg.Keeper, FileCacheBytes: cfg.FileCacheBytes,
 		Relay: relay.Config{TailBytes: shares.Tail, RunBytes: shares.Runs},
 	}
 	n.pair(cfg, &rc)
@@ -178,6 +183,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		return nil, errors.Join(err, n.transport.Close(), unlock.Close())
 	}
 	id, _ := n.replica.Store().Epoch()
+	n.dropInventory(disk)
 	n.age = diskAge{disk: disk, uptime: cfg.Uptime, log: sc.Log}
 	n.age.load(id.Number == 0 || rc.Origin == catchup.Copied)
 	n.Front = n.replica.Front()
@@ -185,7 +191,7 @@ func start(cfg Config, openDisk func(dir string) (vfs.FS, io.Closer, error)) (*N
 		Dir: filepath.Join(cfg.DataDir, derivedDir), Front: n.Front, Log: sc.Log,
 		Rejoining: n.rejoining, HasRoom: hasRoom, Damaged: n.replica.Store().Raise,
 	})
-	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Lapsed: n.replica.Lapsed(), Front: n.Front, GetAtHome: n.GetAtHome, WriteAtHome: n.writeAnywhere, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members}
+	n.lists = &lists.Lists{Name: sc.Name, Aside: n.replica.Aside(), Lapsed: n.replica.Lapsed(), Front: n.Front, GetAtHome: n.GetAtHome, WriteAtHome: n.writeAnywhere, OnLoop: n.onLoop, Stopped: n.stopped, Members: n.Members, Files: n.filesFor}
 	carried := n.carryOver(cfg.DataDir)
 
 	var ctx context.Context
@@ -226,6 +232,7 @@ func (n *Node) Close() error {
 	n.stop()
 	<-n.stopped
 	n.tending.Wait()
+	n.saveInventory()
 	return errors.Join(n.transport.Close(), n.replica.Close(), n.unlock.Close())
 }
 

@@ -19,11 +19,13 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
 	"github.com/tidewater-freight/tideline/internal/replica"
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
+	"github.com/tidewater-freight/tideline/internal/replica/fleet"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/proxy"
 	"github.com/tidewater-freight/tideline/internal/replica/revoked"
 	"github.com/tidewater-freight/tideline/internal/replica/walltime"
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
+	"github.com/tidewater-freight/tideline/internal/storage/blob"
 	"github.com/tidewater-freight/tideline/internal/storage/extract"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -39,7 +41,11 @@ func Restore(ctx context.Context, dataDir string, in io.Reader) (backup.Summary,
 		return backup.Summary{}, err
 	}
 	defer unlock.Close()
-	summary, err := backup.RestoreWithLists(ctx, storeConfig(disk, "", nil), in, lists.Restorer(disk))
+	files, err := blob.Open(disk)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	summary, err := backup.RestoreWithFiles(ctx, storeConfig(disk, "", nil), in, lists.Restorer(disk), files)
 	if err == nil { // a node may have marked the folder while it was empty
 		err = saveOrigin(disk, catchup.Copied)
 	}
@@ -60,8 +66,10 @@ func Verify(ctx context.Context, dataDir string, progress func(store.Finding)) (
 	progress(store.Finding{Part: "superseded", Err: errors.Join(segment.Inspect(disk), aside.Inspect(ctx, disk), oldlist.Inspect(ctx, dataDir))})
 	progress(store.Finding{Part: "spares", Err: segment.InspectShelf(disk)})
 	progress(store.Finding{Part: lapsed.Dir, Err: lapsed.Inspect(disk)})
+	progress(store.Finding{Part: blob.Dir, Err: blob.Inspect(ctx, disk)})
 	progress(store.Finding{Part: "permit", Err: home.Inspect(disk)})
 	progress(store.Finding{Part: "extract", Err: errors.Join(extract.Inspect(ctx, disk), proxy.Inspect(disk))})
+	progress(store.Finding{Part: "fleet", Err: fleet.Inspect(disk)})
 	progress(store.Finding{Part: "revoked", Err: revoked.Inspect(disk)})
 	progress(store.Finding{Part: derivedDir, Err: derived.Inspect(ctx, filepath.Join(dataDir, derivedDir))})
 	progress(store.Finding{Part: walltime.File, Err: errors.Join(walltime.Inspect(disk), vfs.Inspect(disk, keysFromFile, keysFromVersion))})

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -15,9 +18,12 @@ import (
 // (RFC 2923). A link then comes up, and dies at its first large frame, as does each that follows it. Linux can probe for the
 // size, but only by a setting for the whole machine, and it does not let an open connection's segments be made smaller.
 //
-// So when a link stalls, the node opens a second connection to the same address. If that works and the link still dies, small
-// packets pass where the link's did not. The node's next connections then have smaller segments. Either end's limit holds in
-// both directions. Other faults can look the same, and a wrong guess costs 0.7% in headers. See journal 161.
+// So when a link stalls, the node *sounds* the path: it opens a second connection, on which each end sends one byte and then some full
+// packets. If the byte comes and those do not, its next connections have smaller segments. Either end's limit holds in both directions.
+// The kernel's counts decide, so a node that is short of processor is not taken for a narrow path. See journals 161 and 872.
+
+// A sounding begins with soundingByte, where TLS would begin with 0x16.
+const soundingByte = 0
 
 // segmentLimit is the largest TCP segment of new connections.
 type segmentLimit struct {
@@ -32,7 +38,7 @@ func (g *segmentLimit) limit() int {
 	return g.bytes
 }
 
-// watchStalls asks for a second opinion on each link that this node dialled, once in each stall.
+// watchStalls sounds the path of each link that this node dialled, once in each stall.
 func (t *Transport) watchStalls() {
 	for sleep(t.ctx, stallCheck) {
 		t.widenSegments(time.Now())
@@ -41,21 +47,76 @@ func (t *Transport) watchStalls() {
 			switch {
 			case s.dialled == "" || !s.mayBeTunnelled():
 			case !s.isStalled():
-				s.stall.Store(nil)
-			case s.stall.Load() == nil:
-				stall := &stall{age: time.Since(s.upAt)}
-				s.stall.Store(stall)
-				t.tasks.Go(func() {
-					if second, _, err := t.connect(t.ctx, s.dialled, host.Live); err == nil {
-						stall.pathWorks.Store(true)
-						second.close()
-					}
-				})
-			case s.ofLeaf && s.isBlackHoled():
-				s.close() // a leaf that still hears its upstream would keep it for minutes
+				s.stalled.Store(false)
+			case !s.stalled.Swap(true):
+				t.tasks.Go(func() { t.sound(s) })
 			}
 		}
 	}
+}
+
+// sound narrows the segments if a stalled link's path proves to drop its large packets.
+func (t *Transport) sound(link *socket) {
+	s, stream, err := t.connectWith(t.ctx, link.dialled, host.Live, link.segmentBytes)
+	if err != nil {
+		return
+	}
+	defer s.close()
+	defer context.AfterFunc(t.ctx, s.close)()
+	before, _ := s.kernelStats()
+	sendSounding(stream)
+	if t.proxy.url == nil { // a proxy may put the byte in a large packet
+		_ = s.SetReadDeadline(time.Now().Add(stallQuiet + handshakeTrips*s.roundTrip())) // it is open
+		if _, err := stream.Read(make([]byte, 1)); os.IsTimeout(err) {
+			return
+		}
+	}
+	// A dial meanwhile would only make another link that dies.
+	t.greeting.LoadOrStore(link.dialled, s)
+	defer t.greeting.CompareAndDelete(link.dialled, s)
+	for until := time.Now().Add(soundingTakes + 2*s.roundTrip()); time.Now().Before(until); {
+		now, ok := s.kernelStats()
+		if !ok || min(now.ackedBytes-before.ackedBytes, now.ReceivedBytes-before.ReceivedBytes) > soundingBytes || !sleep(t.ctx, host.TickEvery) {
+			return
+		}
+	}
+	if !link.isStalled() {
+		return
+	}
+	if link.segmentBytes == 0 {
+		t.narrowTo(smallSegmentBytes, link.dialled)
+	} else {
+		t.narrowTo(leastSegmentBytes, link.dialled)
+	}
+	if stats, _ := link.kernelStats(); link.ofLeaf && stats.timeouts >= stallTimeouts {
+		link.close() // a leaf that still hears its upstream would keep it for minutes
+	}
+}
+
+func sendSounding(w io.Writer) {
+	_, _ = w.Write([]byte{soundingByte}) // the other end goes by what comes
+	_, _ = w.Write(make([]byte, soundingBytes))
+}
+
+var errSounded = errors.New("it has only sounded the path")
+
+// mayBeSounded is an accepted connection, which answers a sounding in place of a handshake.
+type mayBeSounded struct {
+	net.Conn
+	hasBegun bool
+}
+
+func (c *mayBeSounded) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n == 0 || c.hasBegun {
+		return n, err
+	}
+	if c.hasBegun = true; b[0] != soundingByte {
+		return n, err
+	}
+	sendSounding(c.Conn)
+	_, _ = io.CopyN(io.Discard, c.Conn, 2*soundingBytes) // until the other end hangs up
+	return 0, errSounded
 }
 
 func (s *socket) mayBeTunnelled() bool { return !s.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() }
@@ -93,17 +154,10 @@ func (h hangsUp) Read(b []byte) (int, error) {
 func (s *socket) isStalled() bool {
 	stats, ok := s.kernelStats()
 	if !ok {
-		return s.stall.Load() != nil
+		return s.stalled.Load()
 	}
 	isSilent := time.Since(*s.lastRead.Load()) > s.stallShowsAfter()+cmp.Or(stats.minRTT, s.roundTrip())
 	return stats.timeouts >= stallTimeouts || isSilent && s.listening.Load()
-}
-
-// isBlackHoled reports that what this node sends has long gone unacknowledged, though a second connection has worked.
-func (s *socket) isBlackHoled() bool {
-	stall := s.stall.Load()
-	stats, _ := s.kernelStats()
-	return stats.timeouts >= stallTimeouts && stall.pathWorks.Load() && time.Since(s.upAt) > stall.age+leafStallQuiet
 }
 
 func (s *socket) stallShowsAfter() time.Duration {
@@ -113,25 +167,12 @@ func (s *socket) stallShowsAfter() time.Duration {
 	return stallQuiet
 }
 
-// narrowSegments is called as a link ends, before the node can dial another.
-func (t *Transport) narrowSegments(s *socket) {
-	stall := s.stall.Load()
-	if stall == nil || !stall.pathWorks.Load() {
-		return
-	}
-	bytes := smallSegmentBytes
-	if s.segmentBytes != 0 && stall.age < stallsAtOnce+s.stallShowsAfter() { // the frame that killed the last link has killed this one too
-		bytes = leastSegmentBytes
-	}
-	t.narrowTo(bytes, s.dialled)
-}
-
 func (t *Transport) narrowTo(bytes int, addr string) {
 	g := &t.segments
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.bytes == 0 || bytes < g.bytes {
-		t.log.Info("a link died though its peer answers; the path may drop large packets, so new links will use smaller ones", "addr", addr, "segment_bytes", bytes)
+		t.log.Info("a link has stalled though its peer answers; the path may drop large packets, so new links will use smaller ones", "addr", addr, "segment_bytes", bytes)
 		t.setSegments(bytes)
 		g.until = time.Now().Add(smallSegmentsLast)
 	}

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -17,7 +18,7 @@ func (t *Transport) connect(ctx context.Context, addr string, class host.Class) 
 }
 
 func (t *Transport) connectWith(ctx context.Context, addr string, class host.Class, segmentBytes int) (s *socket, stream net.Conn, err error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, t.connectWithin())
 	defer cancel()
 	hop := &firstHop{t: t, segmentBytes: segmentBytes}
 	// The mesh repeats a live dial that is not answered. The kernel need not go on repeating every one of those too.
@@ -29,12 +30,22 @@ func (t *Transport) connectWith(ctx context.Context, addr string, class host.Cla
 		}
 	}
 	if stream, err = t.proxy.dial(ctx, hop, addr); err != nil {
+		if class == host.Live && hop.dialer.Timeout == 0 && os.IsTimeout(err) {
+			t.vainDials.Add(1)
+		}
 		t.counters.add(class, hop.tries.close())
 		return nil, nil, err
+	}
+	if hop.socket.connectTook < connectTimeout {
+		t.vainDials.Store(0)
 	}
 	hop.tries.close()              // the socket counts for itself
 	hop.socket.lastRead.Store(nil) // only a proxy has spoken so far
 	return hop.socket, stream, nil
+}
+
+func (t *Transport) connectWithin() time.Duration {
+	return connectTimeout << (t.vainDials.Load() % (mostConnectDoublings + 1))
 }
 
 // firstHop opens the TCP connection of one dial, and keeps the socket, which a proxy's dialer would hide.

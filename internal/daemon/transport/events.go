@@ -69,9 +69,6 @@ func (t *Transport) deliver(l *link, frame host.Frame) {
 
 // end posts the link's one Down event. It needs t.mu.
 func (t *Transport) end(l *link) {
-	if l.socket != nil && !l.ended {
-		t.narrowSegments(l.socket)
-	}
 	t.post(l, Event{Kind: Down})
 	l.ended = true
 }

@@ -76,13 +76,13 @@ func (t *Transport) acceptAll() {
 		}
 		t.tasks.Go(func() {
 			s := &socket{TCPConn: raw.(*net.TCPConn), counters: &t.counters}
-			conn, peer, err := t.handshake(ctx, s, s, tls.Server, t.protocolsFor(host.Live, host.Bulk, host.Leaf))
+			conn, peer, err := t.handshake(ctx, s, &mayBeSounded{Conn: s}, tls.Server, t.protocolsFor(host.Live, host.Bulk, host.Leaf))
 			end()
 			waiting.leave(caller)
 			if err == nil {
 				err = t.admit(conn, s, peer)
 			}
-			if err != nil {
+			if err != nil && !errors.Is(err, errSounded) {
 				t.refused(raw.RemoteAddr().String(), err)
 			}
 		})

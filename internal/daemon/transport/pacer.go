@@ -35,20 +35,22 @@ type pacer struct {
 	mu          sync.Mutex
 	bytesPerSec float64   // 0 lets everything through
 	free        time.Time // when all that has been charged will have left
-
-	liveBytes, bulkBytes int // since the governor last looked
-	calm                 int // its looks since it last slowed bulk down
 }
 
 func newPacer(linkBytesPerSec int64) *pacer {
 	return &pacer{bytesPerSec: linkShare * float64(linkBytesPerSec)}
 }
 
+func (p *pacer) setRate(linkBytesPerSec float64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.bytesPerSec = linkShare * linkBytesPerSec
+}
+
 // note charges for n bytes that do not wait.
 func (p *pacer) note(now time.Time, n int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.liveBytes += n
 	limit := now.Add(maxLiveDebt)
 	if !p.free.Before(limit) {
 		return
@@ -63,7 +65,6 @@ func (p *pacer) note(now time.Time, n int) {
 func (p *pacer) reserve(now time.Time, n int) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.bulkBytes += n
 	p.book(now, n)
 	return p.free.Sub(now)
 }

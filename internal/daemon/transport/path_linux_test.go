@@ -143,22 +143,12 @@ func TestLinksRecoverFromAPathThatDropsLargePackets(t *testing.T) {
 				if dead == c.deadLinks {
 					t.Fatalf("%d links have died", dead+1)
 				}
+				eventually(t, "the sounding's end", func() bool { _, busy := a.greeting.Load(addr); return !busy })
 			}
 			if a.widenSegments(time.Now().Add(smallSegmentsLast + time.Second)); a.segments.limit() != 0 {
 				t.Error("the limit is never lifted")
 			}
 		})
-	}
-}
-
-func TestALeafWhoseNarrowedLinkStallsAtOnceTriesTheLeastSegments(t *testing.T) {
-	for age, want := range map[time.Duration]int{leafStallQuiet + time.Second: leastSegmentBytes, time.Minute: smallSegmentBytes} {
-		leaf, link, seen := start(t, newSwarm(t), "a", Config{}), &socket{ofLeaf: true, segmentBytes: smallSegmentBytes}, &stall{age: age}
-		seen.pathWorks.Store(true)
-		link.stall.Store(seen)
-		if leaf.narrowSegments(link); leaf.segments.limit() != want {
-			t.Errorf("after a stall that showed at %v, segments have %d bytes, and not %d", age, leaf.segments.limit(), want)
-		}
 	}
 }
 
@@ -168,19 +158,46 @@ func TestALeafsLinkEndsIfOnlyItsOwnLargePacketsAreDropped(t *testing.T) {
 		return
 	}
 	leaf, upstream, addr := p.pair(t, Config{})
-	p.maxBytes.Store(1400)
-	link := leaf.Dial(addr, host.Leaf)
-	expect(t, leaf, Up)
-	back := expect(t, upstream, Up).Link
-	leaf.Send(link, frame(3000))
-	leaf.Flush()
-	for beats := 0; leaf.segments.limit() != smallSegmentBytes; beats++ {
-		if beats == 60 {
-			t.Fatal("it keeps the link")
+	p.maxBytes.Store(1000)
+	for _, step := range []int{smallSegmentBytes, leastSegmentBytes} {
+		link := leaf.Dial(addr, host.Leaf)
+		expect(t, leaf, Up)
+		back := expect(t, upstream, Up).Link
+		leaf.Send(link, frame(3000))
+		leaf.Flush()
+		for beats := 0; len(leaf.sockets(host.Live)) > 0; beats++ {
+			if beats == 60 {
+				t.Fatal("it keeps the link")
+			}
+			upstream.Send(back, frame(1))
+			upstream.Flush()
+			time.Sleep(time.Second)
 		}
-		upstream.Send(back, frame(1))
-		upstream.Flush()
-		time.Sleep(time.Second)
+		if leaf.segments.limit() != step {
+			t.Fatalf("segments have %d bytes, and not %d", leaf.segments.limit(), step)
+		}
+		for event, _ := leaf.Next(); event.Kind != Down; event, _ = leaf.Next() {
+		}
+		upstream.CloseLink(back)
+		expect(t, upstream, Down)
+		eventually(t, "the sounding's end", func() bool { _, busy := leaf.greeting.Load(addr); return !busy })
+	}
+}
+
+// Its kernel and its transport answer, but its loop sends no heartbeats.
+func TestAPeerThatIsShortOfProcessorLeavesSegmentsLarge(t *testing.T) {
+	p := onPath(t)
+	if p == nil {
+		return
+	}
+	a, b, addr := p.pair(t, Config{})
+	a.Dial(addr, host.Live)
+	expect(t, a, Up)
+	expect(t, b, Up)
+	s := a.sockets(host.Live)[0]
+	eventually(t, "a stall", s.stalled.Load)
+	if a.sound(s); a.segments.limit() != 0 {
+		t.Error("the silence was taken for a path that drops large packets")
 	}
 }
 
@@ -229,7 +246,7 @@ func TestAnOutageLeavesSegmentsLarge(t *testing.T) {
 	expect(t, a, Up)
 	expect(t, b, Up)
 	p.maxBytes.Store(0)
-	eventually(t, "a stall", func() bool { return a.sockets(host.Live)[0].stall.Load() != nil })
+	eventually(t, "a stall", a.sockets(host.Live)[0].stalled.Load)
 	if a.CloseLink(link); a.segments.limit() != 0 {
 		t.Error("the outage was taken for a path that drops large packets")
 	}
@@ -252,6 +269,9 @@ func TestDialsThatNobodyAnswersAreCountedAndOnlyOneIsLong(t *testing.T) {
 	// A long dial sends up to seven packets, by the kernel's version, and a brief one three.
 	if sent, counted := p.packets.Load(), a.Stats().Wire[host.Live].SentPackets; counted != sent || sent > 3*dials+8 {
 		t.Errorf("it sent %d packets, and counted %d", sent, counted)
+	}
+	if a.connectWithin() != 2*connectTimeout {
+		t.Errorf("the next long one may take %v", a.connectWithin())
 	}
 }
 

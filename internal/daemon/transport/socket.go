@@ -18,8 +18,8 @@ type socket struct {
 	counted  Wire       // how much of the kernel's totals is in counters; guarded by counters.mu
 	// restarted is when its BBR last began. Only [Transport.keepProbing] uses it.
 	restarted time.Time
-	// floor is for [Transport.govern] alone.
-	floor    floor
+	// watched is for [Transport.govern] alone.
+	watched  watched
 	lastRead atomic.Pointer[time.Time]
 	// listening is false while this end is too busy to read.
 	listening atomic.Bool
@@ -34,13 +34,7 @@ type socket struct {
 	dialled      string
 	connectTook  time.Duration
 	segmentBytes int
-	stall        atomic.Pointer[stall] // nil while heartbeats pass
-}
-
-// stall is a time in which a link carries nothing. See blackhole.go.
-type stall struct {
-	age       time.Duration // of the link, when this was noticed
-	pathWorks atomic.Bool   // a second connection has opened since
+	stalled      atomic.Bool // see blackhole.go
 }
 
 // Read notes when bytes come. It does so beneath TLS, where even one record may take many seconds.
@@ -60,12 +54,14 @@ type kernelStats struct {
 	// minRTT is the lowest of the last five minutes, which may have been on another path. Both are zero until there is a sample.
 	rtt, minRTT time.Duration
 	timeouts    int // in a row, of the oldest segment that has not been acknowledged
+	// Of what has been written, ackedBytes have arrived, in ackedPackets, and unsentBytes have yet to leave.
+	ackedBytes, ackedPackets, unsentBytes int64
 }
 
 // roundTrip errs on the long side. The kernel has no sample if the first packet was sent twice, and an end has no TCP timestamps.
 func (s *socket) roundTrip() time.Duration {
 	stats, _ := s.kernelStats()
-	return min(cmp.Or(stats.rtt, s.connectTook, longestRoundTrip), longestRoundTrip)
+	return cmp.Or(stats.rtt, min(cmp.Or(s.connectTook, longestRoundTrip), longestRoundTrip))
 }
 
 // close resets the connection, so that the kernel does not go on sending stale

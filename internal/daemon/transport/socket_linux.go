@@ -69,6 +69,8 @@ func kernelStatsOf(fd int) (kernelStats, bool) {
 		rtt:      time.Duration(info.Rtt) * time.Microsecond,
 		minRTT:   time.Duration(info.Min_rtt) * time.Microsecond,
 		timeouts: int(info.Retransmits),
+
+		ackedBytes: int64(info.Bytes_acked), ackedPackets: int64(info.Delivered), unsentBytes: int64(info.Notsent_bytes),
 	}, true
 }
 

@@ -10,10 +10,9 @@
 // and get the bandwidth that live links leave.
 //
 // Bulk is paced by a token bucket for each direction (pacer.go). If the operator has
-// not said how fast the link is, a governor slows bulk whenever round trips grow, as
-// LEDBAT does (RFC 6817). LEDBAT is one connection's congestion control. Ours sets one
-// rate for all of a node's connections, and leaves congestion control to the kernel's
-// BBR, which does not mistake a satellite link's lost packets for congestion.
+// not said how fast the link is, a governor finds that from the queue in the modem (governor.go),
+// for those and for the protocols. It sets one rate for all of a node's connections, and leaves congestion
+// control to the kernel's BBR, which does not mistake a satellite link's lost packets for congestion.
 //
 // One goroutine drives a Transport: it waits on [Transport.Ready], takes events
 // with [Transport.Next], and calls [Transport.Flush] after it has sent frames.
@@ -47,8 +46,7 @@ type Config struct {
 	Credential *credential.Credential
 	// Listen is empty for a node that only dials.
 	Listen string
-	// The capacity of the node's link. Zero means unknown: bulk links then run
-	// at full speed for as long as they do not delay the live ones.
+	// The capacity of the node's link. Zero has it found.
 	UplinkBytesPerSec, DownlinkBytesPerSec int64
 	// The versions of the peer protocol to speak. Zero means this release's.
 	OldestVersion, NewestVersion host.Version
@@ -66,7 +64,9 @@ type Transport struct {
 	counters   counters
 	proxy      proxySetting
 	segments   segmentLimit
-	patient    atomic.Bool // a live dial is connecting that may take all of connectTimeout
+	patient    atomic.Bool   // a live dial is connecting that may take all of [Transport.connectWithin]
+	vainDials  atomic.Uint32 // how many of those have timed out, since a dial was quick
+	rates      atomic.Pointer[host.Rates]
 
 	oldestVersion, newestVersion host.Version
 
@@ -78,7 +78,7 @@ type Transport struct {
 	warnRefused, warnStale, warnProxy rate.Sometimes
 
 	ready chan struct{}
-	// greeting has the live link that is in its handshake with each dialled address, or was lately refused there.
+	// greeting has the live link that is in its handshake with each dialled address, or was lately refused there, or the socket that is sounding it.
 	greeting sync.Map
 
 	mu        sync.Mutex
@@ -129,22 +129,17 @@ func Listen(cfg Config) (*Transport, error) {
 			return nil, fmt.Errorf("listen for peers: %w", err)
 		}
 	}
+	t.rates.Store(new(host.Rates))
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	if t.listener != nil {
 		t.tasks.Go(t.acceptAll)
 	}
 	t.tasks.Go(t.watchStalls)
-	var unknown []*pacer
-	if cfg.UplinkBytesPerSec == 0 {
-		unknown = append(unknown, t.up)
-	} else {
+	if cfg.UplinkBytesPerSec > 0 {
 		t.tasks.Go(t.keepProbing)
 	}
-	if cfg.DownlinkBytesPerSec == 0 {
-		unknown = append(unknown, t.down)
-	}
-	if len(unknown) > 0 {
-		t.tasks.Go(func() { t.govern(unknown) })
+	if g := newGovernor(cfg.UplinkBytesPerSec > 0, cfg.DownlinkBytesPerSec > 0); !g.ways[up].isTold || !g.ways[down].isTold {
+		t.tasks.Go(func() { t.govern(g) })
 	}
 	return t, nil
 }

@@ -10,7 +10,8 @@ const (
 	// longestRoundTrip is that of a modem's full queue. It is taken for granted until the path has been measured (journal 632).
 	longestRoundTrip = 12 * time.Second
 	// connectTimeout allows for that, and for two lost packets in a row. Nothing shows progress before the answer.
-	connectTimeout = longestRoundTrip + 4*time.Second
+	// So after each that is in vain, the next is twice as long, up to mostConnectDoublings times, and then they start again.
+	connectTimeout, mostConnectDoublings = longestRoundTrip + 4*time.Second, 2
 	// A handshake ends after a silence of handshakeQuiet and handshakeTrips round trips, or after longestHandshake in any case.
 	handshakeQuiet, handshakeTrips, longestHandshake = 15 * time.Second, 4, 2 * time.Minute
 	// briefConnectTimeout is for live dials beside the first. It allows for one lost packet on that round trip (journal 162).
@@ -64,22 +65,29 @@ const (
 	bytesPerAckByte = 44
 )
 
-// The governor, which finds a rate when none is configured (journal 10).
+// The governor, which finds a rate when none is configured (journal 872).
 const (
 	governEvery = 500 * time.Millisecond
-	// maxQueueing is above what jitter and delayed acknowledgements add to a
-	// round trip, and small beside the seconds that live sync may take.
-	maxQueueing = 100 * time.Millisecond
-	// longestQueue is how long a delay must last to be taken for the path's own. Bulk has by then been slowed a thousandfold (journal 161).
-	longestQueue = 20 * time.Second
-	// At each look the rate is multiplied by slowDown if there is a queue. Otherwise it
-	// is multiplied by creep, or by leap once calmLooks in a row have found no queue.
-	slowDown  = 0.8
-	creep     = 1.04
-	leap      = 1.2
-	calmLooks = 16
-	// minBulkBytesPerSec keeps a rejoin going even if live sync fills the link.
-	minBulkBytesPerSec = 64 << 10
+	// A link's delay counts for sampleLasts. It carries two heartbeats a second.
+	sampleLasts = 1600 * time.Millisecond
+	// A queue is a delay of over maxQueueing, which is more than delayed acknowledgements add, and of burstBytes, as when one block comes. With fewer
+	// than amplySampled links to choose the least from, it must be fewSamplesQueueing more, for jitter.
+	maxQueueing, fewSamplesQueueing, amplySampled = 50 * time.Millisecond, 50 * time.Millisecond, 3
+	burstBytes                                    = 10 << 10
+	// A trial follows fullLooks in a row that find one, and their average is the link's speed.
+	fullLooks = 3
+	// No direction is blamed that carries less than leastBytesPerSec. Nor is the uplink first, if the downlink carries mostAsymmetry times as much.
+	leastBytesPerSec, mostAsymmetry = 4 << 10, 8
+	// A trial holds bulk to trialShare of that speed. It fails if the backlog has not fallen to fallenShare for trialPatience, two round trips and the queue.
+	trialShare, fallenShare, trialPatience = 0.6, 0.9, 2500 * time.Millisecond
+	// A rate that has filled the link falls at least to settledShare of itself.
+	settledShare = 0.95
+	// After one has failed, nothing is tried for a time that doubles.
+	firstRest, longestRest = 15 * time.Second, 2 * time.Minute
+	// A rate that is used to boundShare rises by creep in each round trip. After calmSteps of those, each step is twice the last.
+	boundShare, creep, calmSteps = 0.7, 0.01, 8
+	// One that has not been used so is forgotten after rateLasts.
+	rateLasts = 2 * time.Minute
 )
 
 // Restarting BBR (journals 46 and 101).
@@ -96,15 +104,15 @@ const (
 const (
 	stallCheck = 250 * time.Millisecond
 	// A live link has stalled once a segment has timed out so often, or nothing has come for stallQuiet and a round trip.
-	// Either leaves time to open a second connection before the mesh drops the link.
+	// Either leaves time to open a sounding before the mesh drops the link.
 	stallTimeouts = 2
 	stallQuiet    = 2 * time.Second
 	// A leaf hears from its upstream only every 8 s, and gives it up after 14.
 	leafStallQuiet = 10 * time.Second
 	// smallSegmentBytes fits the 1,280 bytes that every IPv6 path carries, and leastSegmentBytes IPv4's 576.
 	smallSegmentBytes, leastSegmentBytes = 1200, 536
-	// stallsAtOnce is the age of a link at which it has been sent whatever was waiting for it.
-	stallsAtOnce = 6 * time.Second
+	// A sounding has soundingBytes each way, which is two full packets. They get soundingTakes and two round trips, in which to be sent again.
+	soundingBytes, soundingTakes = 2900, 1200 * time.Millisecond
 	// smallSegmentsLast is how long new connections keep to a limit.
 	smallSegmentsLast = 30 * time.Minute
 )

@@ -28,6 +28,8 @@ type Allowance struct {
 	budgetBytes, usedBytes int64
 	now                    time.Time
 	balance                float64
+	// setAside is a second bucket, for [Allowance.Take], and taken what that has given since the last count.
+	setAside, taken float64
 	// These fade over memory.
 	recentBytes, recentSeconds float64
 }
@@ -45,13 +47,14 @@ func MonthOf(t time.Time) (start, end time.Time) {
 // Note takes the time of day, and the bytes that have been used in its month.
 func (a *Allowance) Note(now time.Time, usedBytes int64) {
 	start, end := MonthOf(now)
-	if a.now.Before(start) || !a.now.Before(end) {
+	if a.taken = 0; a.now.Before(start) || !a.now.Before(end) {
 		a.now, a.usedBytes, a.balance = now, usedBytes, 0
 		a.balance = min(firstBytes, a.bytesPerSec()*depth.Seconds())
 		return
 	}
 	seconds, spent := max(now.Sub(a.now).Seconds(), 0), float64(max(usedBytes-a.usedBytes, 0))
 	a.balance = min(a.balance+a.bytesPerSec()*seconds-spent, a.bytesPerSec()*depth.Seconds())
+	a.setAside = min(a.setAside+a.bytesPerSec()*seconds/2, a.bytesPerSec()*depth.Seconds()/2)
 	fade := math.Exp(-seconds / memory.Seconds())
 	a.recentBytes, a.recentSeconds = a.recentBytes*fade+spent, a.recentSeconds*fade+seconds
 	a.now, a.usedBytes = now, usedBytes
@@ -89,6 +92,23 @@ func (a *Allowance) Wait() time.Duration {
 		return 0
 	}
 	return time.Duration(-a.balance / a.bytesPerSec() * float64(time.Second))
+}
+
+// Take reports whether traffic that can wait may have so many bytes now, and counts them if so.
+func (a *Allowance) Take(bytes int) bool {
+	if float64(bytes) > a.SpareBytes() {
+		return false
+	}
+	a.taken, a.setAside = a.taken+float64(bytes), max(a.setAside-float64(bytes), 0)
+	return true
+}
+
+// SpareBytes is what it may have. That is all that the rest leaves, and at least half of the budget's rate, so neither starves.
+func (a *Allowance) SpareBytes() float64 {
+	if a.budgetBytes == 0 {
+		return Unlimited
+	}
+	return min(max(a.balance-a.taken, a.setAside), float64(a.LeftBytes())-a.taken)
 }
 
 // ForecastBytes is what the month will come to at the rate of the last day, as far as the budget lets it.

@@ -77,6 +77,8 @@ type Node struct {
 	Members func() []Member
 	// State is the node's [api.Status.State].
 	State func() string
+	// Rushed, if set, is that of [spare.Node].
+	Rushed func() bool
 	// IsLeaf says that it holds no list, even under its own name.
 	IsLeaf bool
 	// Ask sends a request to another depot's [Aside.AnswerAtOnce], or else to its [Aside.Answer].

@@ -17,6 +17,7 @@ import (
 func (a *Aside) openSpares() {
 	a.spares = spare.New(a.host, spare.Node{
 		Shelf: segment.OpenShelf(a.fs), Patience: a.Patience, Linger: a.Linger, Holds: a.has, Awaits: a.awaits, Run: a.run,
+		Rushed: func() bool { return a.node.Rushed != nil && a.node.Rushed() },
 		Ask: func(depot string, ids []segment.ID, done func(string)) {
 			a.call(depot, appendIDs([]byte{askSpares}, ids), func(answer *wire.Reader, _ time.Duration, _ error) { done(answer.Rest()) })
 		},

@@ -55,6 +55,8 @@ type Config struct {
 	Toward func(depot string) host.Link
 	// Pressing, unless zero, is the first byte of the requests that have a share of even a busy link, as do their answers.
 	Pressing byte
+	// Apart, unless zero, is likewise that of the requests which go by a leaf's bypass.
+	Apart byte
 	// Uplink sends the long frames. Bulk has a class for those that no client waits for, by their request's first byte.
 	Uplink *uplink.Uplink
 	Bulk   map[byte]uplink.Class
@@ -94,6 +96,8 @@ type call struct {
 	request  []byte
 	deadline time.Time
 	sends    int
+	// patience, if it is over [retryAfter], takes the place of that.
+	patience time.Duration
 	// isRefusal is nil but for [Ask.CallPast].
 	isRefusal func([]byte) bool
 	refusals  int
@@ -155,6 +159,9 @@ func (a *Ask) DropNeighbour(link host.Link) {
 // turn of the loop, with the answer or else, after the wait, with [ErrNoAnswer].
 func (a *Ask) Ask(depot string, request []byte, wait time.Duration, done func(answer []byte, err error)) {
 	c := &call{depot: depot, request: request, deadline: a.host.Now().Add(wait), done: done}
+	if a.cfg.Apart != 0 && byte(subjectOf(request)) == a.cfg.Apart { // a search would overtake its answer, which would then be sent twice
+		c.patience = min(wait/2, apartPatience)
+	}
 	a.calls = append(a.calls, c)
 	if a.routes.isKnown(depot, a.host.Now()) {
 		a.send(c)
@@ -189,7 +196,9 @@ func (a *Ask) search(c *call) {
 	a.flood(a.begin(c, true), c.depot, 0)
 }
 
-func (c *call) isLate(now time.Time) bool { return c.isToBeSent() && now.Sub(c.sentAt) >= retryAfter }
+func (c *call) isLate(now time.Time) bool {
+	return c.isToBeSent() && now.Sub(c.sentAt) >= max(retryAfter, c.patience)
+}
 
 // begin returns the id for a request or a search of this node's.
 func (a *Ask) begin(c *call, search bool) uint64 {

@@ -108,12 +108,16 @@ func (a *Ask) sendLetter(link host.Link, l letter) {
 // tendTray sends the pressing letters that have room, and drops the oldest of the others if they are stale, or too many.
 // A caller that still waits for one asks again.
 func (a *Ask) tendTray(t *tray, now time.Time) {
+	staleAfter := retryAfter
+	if class, isBulk := a.cfg.Bulk[a.cfg.Apart]; isBulk && class == t.class {
+		staleAfter = apartPatience
+	}
 	t.letters = slices.DeleteFunc(t.letters, func(l letter) bool {
 		switch {
 		case a.takeShare(t.link, l):
 			a.sendLetter(t.link, l)
 			t.queue.Charge(len(l.body))
-		case now.Sub(l.at) >= retryAfter || a.outbox.bytes > maxOutboxBytes:
+		case now.Sub(l.at) >= staleAfter || a.outbox.bytes > maxOutboxBytes:
 			a.outbox.bytes -= len(l.body)
 		default:
 			return false
@@ -126,7 +130,7 @@ func (a *Ask) tendTray(t *tray, now time.Time) {
 func (a *Ask) tendOutbox(now time.Time) {
 	a.outbox.trays = slices.DeleteFunc(a.outbox.trays, func(t *tray) bool {
 		a.tendTray(t, now)
-		isIdle := now.Sub(t.usedAt) > 2*retryAfter
+		isIdle := now.Sub(t.usedAt) > 2*retryAfter && len(t.letters) == 0
 		if isIdle {
 			t.queue.Sleep()
 		}

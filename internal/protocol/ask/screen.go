@@ -8,6 +8,8 @@ type Screen struct {
 	Request func(request []byte, isTheirs bool) []byte
 	// Answer returns one of that node's as it may be passed on.
 	Answer func([]byte) []byte
+	// Opaque, unless zero, is the first byte of the requests whose answers pass as they are.
+	Opaque byte
 }
 
 // SetScreen puts one on a neighbour's link.
@@ -27,8 +29,12 @@ func (a *Ask) takeScreenedAnswer(link host.Link, id uint64, answer []byte) {
 	if a.routes.direct(a.passed[id].depot) != link {
 		return
 	}
-	if len(answer) > 0 {
-		answer = a.screens[link].Answer(answer)
+	about := a.passed[id].about
+	if c := a.passed[id].call; c != nil {
+		about = subjectOf(c.request)
+	}
+	if s := a.screens[link]; len(answer) > 0 && (s.Opaque == 0 || byte(about) != s.Opaque) {
+		answer = s.Answer(answer)
 	}
 	a.takeAnswer(link, id, answer)
 }

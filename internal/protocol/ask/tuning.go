@@ -7,6 +7,8 @@ const (
 	// retryAfter is how long a request or a search goes unanswered before a new search
 	// starts. An answer that is merely slow still counts when it comes.
 	retryAfter = 3 * time.Second
+	// apartPatience is that for the requests of [Config.Apart], whose answers wait behind all else.
+	apartPatience = 10 * time.Second
 	// answerGrace lets the answer to a slow request come, though a search's reply has overtaken it. See [Ask.CallPast].
 	answerGrace = time.Second
 	// A node searches freely while it hears up to easySearches a second from others, averaged over searchMemory. For

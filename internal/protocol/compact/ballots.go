@@ -207,16 +207,27 @@ func (c *Compact) leadBallot(now time.Time) {
 	c.noteVotersTime()
 
 	d := c.findDraft(c.seen.Draft)
-	if d == nil || c.seen.Named() || c.nameJoined(d, now) || !c.isCleared(d) {
+	if d == nil || c.seen.Named() {
+		return
+	}
+	joined := c.joined(d, now)
+	if !c.isCleared(d) || c.proposeAnnounced(now) {
 		return
 	}
 	hash, corroborated := d.corroborated()
 	nobodyElseFolds := c.alone() || c.silence(now) >= c.witnessTimeout()
-	if corroborated {
-		c.node.Name(hash)
-	} else if len(d.witnesses) > 0 && nobodyElseFolds {
+	switch {
+	case c.cfg.Sharing.Shares(d.id):
+		if joined != (epoch.Hash{}) {
+			c.node.Name(joined)
+		}
+	case corroborated:
+		c.propose(d, hash, now)
+	case joined != epoch.Hash{}:
+		c.propose(d, joined, now)
+	case len(d.witnesses) > 0 && nobodyElseFolds:
 		// This node can supply its own fold. Another's may be gone, or void because a hole has been filled since.
-		c.node.Name(cmp.Or(d.result, d.witnesses[0].hash))
+		c.propose(d, cmp.Or(d.result, d.witnesses[0].hash), now)
 	}
 	c.observe(now)
 }
@@ -244,5 +255,6 @@ func (c *Compact) newValue(cut clock.Vector, dropping []clock.Dot) paxos.Value {
 		Doubt:    doubt,
 		Format:   c.store.NextFormat(),
 		Dropping: dropping,
+		Absent:   c.cfg.Absent(agreed + doubt),
 	}
 }

@@ -15,8 +15,9 @@ type decision struct {
 	at           time.Time // zero until this node has counted a quorum
 	accepts      int       // the most that the decision has been seen to have
 	lastAcceptAt time.Time
-	committed    bool // the store has been told
-	forked       bool // another hash has reached a quorum too
+	nearlyAllAt  time.Time // when nine in ten of those that promised had accepted, or zero
+	committed    bool      // the store has been told
+	forked       bool      // another hash has reached a quorum too
 }
 
 // commit tells the store of the decision, once it is time.
@@ -35,6 +36,9 @@ func (c *Compact) commit(now time.Time) {
 		d.accepts = accepts
 		d.lastAcceptAt = now
 	}
+	if d.nearlyAllAt.IsZero() && 10*d.accepts >= 9*c.seen.Promises.Count() {
+		d.nearlyAllAt = now
+	}
 	awaitsStragglers := now.Sub(d.lastAcceptAt) < c.stragglerWait() && !c.hasWaitedEnough(now)
 	if c.cfg.Sharing.Due() || c.current != nil && c.current.joined { // depots that have returned are waiting
 		awaitsStragglers = awaitsStragglers && now.Sub(d.at) < minStragglerWait+2*c.spreadTime()
@@ -52,7 +56,21 @@ func (c *Compact) commit(now time.Time) {
 
 // hasWaitedEnough reports that the folds which were worth finishing have had their time, and the last fetches a little more.
 func (c *Compact) hasWaitedEnough(now time.Time) bool {
-	return now.Sub(c.namedAt) >= FoldPatience+c.spreadTime() && now.Sub(c.decision.at) >= lastCall
+	if at := c.decision.nearlyAllAt; !at.IsZero() && now.Sub(at) >= lastCall+c.spreadTime() {
+		return true
+	}
+	return now.Sub(c.namedAt) >= foldPatience+c.spreadTime() && now.Sub(c.decision.at) >= lastCall
+}
+
+// foldLimit is how much longer a fold may need, and still be worth finishing.
+func (c *Compact) foldLimit() time.Duration {
+	if c.cfg.Sharing.Serves(c.seen.Draft) {
+		return 0
+	}
+	if c.decision.nearlyAllAt.IsZero() {
+		return foldPatience
+	}
+	return lastCall
 }
 
 // lastVote is how the last epoch that this node saw committed was chosen.

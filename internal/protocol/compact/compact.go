@@ -17,6 +17,8 @@
 //   - review.go: the present voters' review of a draft's seats and time
 //   - fold.go: building the candidate, and checking it against other nodes' folds
 //   - sharing.go: ballots whose epoch is folded in shards
+//   - announce.go: putting a proposal off until a quorum holds its snapshot
+//   - absentee.go: accepting from an earlier epoch
 //   - vote.go: the vote on disk
 //   - recover.go: how a voter that has restarted becomes sure again
 //   - absent.go: suspending the seats of voters that are away, so that others may restart
@@ -85,8 +87,8 @@ type Store interface {
 	// Fold builds the current epoch's successor, durably, and always calls done.
 	// It is called only once Clock includes the cut.
 	Fold(plan epoch.Plan, done func(epoch.ID, error))
-	// FoldIsSlow reports that the fold under way will not end within [FoldPatience], so that its snapshot should be fetched too.
-	FoldIsSlow() bool
+	// FoldIsSlow reports that the fold under way will not end within a limit, so that its snapshot should be fetched too.
+	FoldIsSlow(limit time.Duration) bool
 	// Fetch gets a candidate from other nodes. It need never call done.
 	Fetch(id epoch.ID, done func(error))
 	// Fetched is a figure that changes whenever the fetch of a snapshot gets further.
@@ -108,6 +110,10 @@ type Config struct {
 	AnyBehind func(number uint64) bool
 	// MayDiffer, if set, reports that sound nodes may hold different versions of some changes beyond the cut.
 	MayDiffer func() bool
+	// Genesis is that of the node's epoch. It is needed once [Compact.Attend] has been called, at any start.
+	Genesis func() epoch.Hash
+	// Absent, if set, gives [epoch.Plan.Absent] for a ballot at a time.
+	Absent func(now int64) []epoch.Absence
 	// Sharing may be nil.
 	Sharing Sharing
 }
@@ -121,7 +127,11 @@ type Compact struct {
 
 	*instance // nil while the node has no epoch
 
-	disk       voteFile
+	// absentee is the node's part in a later epoch's vote, or nil.
+	absentee   *Compact
+	isAbsentee bool
+
+	disk       *voteFile
 	trust      Trust
 	readySince time.Time // zero while not ready: see [Compact.SetReady]
 	recovery   recovery
@@ -148,6 +158,7 @@ type succession struct {
 	parent epoch.ID
 	cut    clock.Vector  // the parent's
 	time   int64         // the parent's agreed time
+	format epoch.Format  // the parent's
 	voters []epoch.Voter // as the parent names them
 	// counted is where the steady clock takes over from that time.
 	counted reckoning
@@ -191,8 +202,8 @@ type instance struct {
 	heardRoundAt time.Time
 	// progress is a counter that any node raises while the ballot is waiting for its
 	// work. It tells a slow fold from a dead proposer.
-	progress   uint64
-	progressAt time.Time
+	progress                     uint64
+	progressAt, othersProgressAt time.Time
 
 	// These explain a stall.
 	// shortSince is since when no ballot has had a quorum of promises. It is zero if the
@@ -202,13 +213,14 @@ type instance struct {
 	earlierPromises paxos.VoteSet
 
 	// These concern the candidate snapshot.
-	drafts  []*draft // oldest first
-	current *draft   // the latest to be drafted, until the vote goes idle
-	fetch   fetch
+	drafts       []*draft // oldest first
+	current      *draft   // the latest to be drafted, until the vote goes idle
+	fetch        fetch
+	announcement announcement
 	// fetched is the store's last figure, and headwayAt is when this node last got nearer to having the snapshot.
 	fetched   int64
 	headwayAt time.Time
-	// namedAt is when this node heard of the highest ballot's proposal.
+	// namedAt is when this node heard of the highest ballot's hash.
 	namedAt  time.Time
 	compared paxos.Proposal // the last to be checked against this node's fold
 	// disownedIn is the ballot whose silence made this node give up its accept.
@@ -222,10 +234,13 @@ type instance struct {
 
 // New reads the node's vote from fs. Nothing happens until [Compact.SetEpoch].
 func New(h host.Host, cfg Config, fs vfs.FS, s Store) (*Compact, error) {
+	if cfg.Absent == nil {
+		cfg.Absent = func(int64) []epoch.Absence { return nil }
+	}
 	if cfg.Sharing == nil {
 		cfg.Sharing = noSharing{}
 	}
-	c := &Compact{host: h, cfg: cfg, store: s, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))}
+	c := &Compact{host: h, cfg: cfg, store: s, disk: new(voteFile), log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))}
 	if err := c.disk.load(fs); err != nil {
 		return nil, err
 	}
@@ -238,10 +253,12 @@ func (c *Compact) SetEpoch(id epoch.ID, plan epoch.Plan) {
 	if c.instance != nil && c.parent == id {
 		return
 	}
+	c.absentee = nil
 	if id.Number == 0 {
 		c.leaveTerm()
 		return
 	}
+	c.forgetOtherSwarm()
 	var term paxos.Term
 	if c.disk.record.Parent == id {
 		term = paxos.Term{Number: c.disk.record.Term, Seats: c.disk.seats}
@@ -261,6 +278,7 @@ func (c *Compact) SetEpoch(id epoch.ID, plan epoch.Plan) {
 		parent:    id,
 		cut:       plan.Cut.Clone(),
 		time:      plan.Time,
+		format:    plan.Format,
 		counted:   c.reckonFrom(plan.Time),
 		voters:    plan.Voters,
 		turn:      turn(id, plan.Voters, c.cfg.Name),
@@ -301,6 +319,9 @@ func (c *Compact) SetReady(ready bool) {
 	} else if c.readySince.IsZero() {
 		c.readySince = c.host.Now()
 	}
+	if ready && c.instance != nil && c.disk.forgotIn == forgotUpToNow {
+		c.disk.forgotIn = c.parent.Number
+	}
 }
 
 // Hurry brings this epoch's timer forward to now. It does nothing on a node that
@@ -327,7 +348,8 @@ func (c *Compact) Needs(id epoch.ID) bool {
 	decided, _ := c.node.Decided()
 	proposed := c.node.Gossip().Proposal
 	foldedHere := c.current != nil && id.Hash == c.current.result
-	return id.Hash == decided.Hash || id.Hash == proposed.Hash || foldedHere
+	expected, _ := c.expected()
+	return id.Hash == decided.Hash || id.Hash == expected || id.Hash == proposed.Hash || foldedHere
 }
 
 // Tick does whatever is due.
@@ -337,6 +359,9 @@ func (c *Compact) Tick() {
 		return
 	}
 	now := c.host.Now()
+	if c.absentee != nil {
+		c.absentee.tickAsAbsentee(now)
+	}
 	c.followTerm()
 	c.noteRecovery(now)
 	c.observe(now)
@@ -348,6 +373,7 @@ func (c *Compact) Tick() {
 	}
 	c.noteHeadway(now)
 	c.build(now)
+	c.sayIfHeld(now)
 	c.compareFold()
 	c.disownDeadCandidate(now)
 	c.vote(now)
@@ -388,7 +414,7 @@ func (c *Compact) observe(now time.Time) {
 	if newRound && c.draftsEpoch() && !c.rescuable() {
 		c.unbuilt = c.seen
 	}
-	if gossip.Proposal != c.seen.Proposal {
+	if gossip.Proposal != c.seen.Proposal && gossip.Proposal != c.announcement.Proposal {
 		c.namedAt = now
 	}
 	c.noteShortfall(gossip, now)

@@ -329,7 +329,7 @@ func TestSlowFoldsAreOvertakenByFetches(t *testing.T) {
 	s.Members[0].request()
 	s.awaitEpoch(2, 80*time.Second)
 	for i, d := range s.Members {
-		if isQuick := d.foldTime-s.Members[1].foldTime <= FoldPatience; isQuick != (d.fetches == 0) {
+		if isQuick := d.foldTime-s.Members[1].foldTime <= foldPatience; isQuick != (d.fetches == 0) {
 			t.Errorf("depot %d folds in %v, and began %d fetches", i, d.foldTime, d.fetches)
 		}
 	}
@@ -341,5 +341,21 @@ func TestCommitDoesNotWaitMinutesForATrickleOfStragglers(t *testing.T) {
 	for i, d := range s.Members[11:] {
 		d.foldTime = time.Duration(29+9*i) * time.Second
 	}
-	s.AwaitThat("the commit", 22*time.Second+FoldPatience, s.Members[0].request().given)
+	s.AwaitThat("the commit", 22*time.Second+foldPatience, s.Members[0].request().given)
+}
+
+func TestTheLastTenthFetchAndAreNotWaitedFor(t *testing.T) {
+	s := newSwarm(t, 5, 40, simnet.LAN, 0)
+	for i, d := range s.Members {
+		if d.foldTime, d.fetchTime = time.Duration(4+i/6)*time.Second, 3*time.Second; i >= 36 {
+			d.foldTime = time.Duration(7*i-238) * time.Second // 14 s to 35
+		}
+	}
+	s.Members[0].request()
+	s.awaitEpoch(2, 20*time.Second)
+	for i, d := range s.Members {
+		if isLast := i > 36; isLast != (d.fetches > 0) {
+			t.Errorf("depot %d folds in %v, and began %d fetches", i, d.foldTime, d.fetches)
+		}
+	}
 }

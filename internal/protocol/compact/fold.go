@@ -116,12 +116,13 @@ func (c *Compact) build(now time.Time) {
 		d.heardAt = now
 	}
 	c.current = d
-	if c.seen.Named() && c.holds(c.seen.Proposal.Hash) {
-		return
-	}
 	shared := d != nil && (d.joined || c.cfg.Sharing.Shares(d.id))
 	if shared && c.seen.Named() {
 		d.joined = true
+	}
+	hash, isKnown := c.expected()
+	if c.holds(hash) {
+		return
 	}
 	mayFold := d != nil && !shared && c.folding == nil && d.tried != c.seen.Ballot && !c.holds(d.result)
 	if mayFold {
@@ -134,17 +135,30 @@ func (c *Compact) build(now time.Time) {
 	if folds {
 		c.reportProgress(now)
 	}
-	if c.seen.Named() && (!folds || c.store.FoldIsSlow()) {
-		c.fetchProposal(now)
+	if isKnown && (!folds || c.store.FoldIsSlow(c.foldLimit())) {
+		c.fetchCandidate(hash, now)
 		if c.headwayAt.After(c.progressAt) {
 			c.reportProgress(now)
 		}
 	}
 }
 
+// expected is the hash that the highest ballot has proposed, or is about to.
+func (c *Compact) expected() (hash epoch.Hash, isKnown bool) {
+	switch announced, isAnnounced := c.announced(); {
+	case c.seen.Named():
+		hash = c.seen.Proposal.Hash
+	case isAnnounced:
+		hash = announced.Hash
+	default:
+		hash = c.cfg.Sharing.Announced(c.seen.Draft).Hash
+	}
+	return hash, hash != epoch.Hash{}
+}
+
 // noteHeadway tells a slow fold or fetch from one that has stopped.
 func (c *Compact) noteHeadway(now time.Time) {
-	if !c.seen.Named() {
+	if _, isKnown := c.expected(); !isKnown {
 		return
 	}
 	fetched := c.store.Fetched()
@@ -158,24 +172,24 @@ func (c *Compact) noteHeadway(now time.Time) {
 // they do not come in time, it gives up folding for this ballot.
 func (c *Compact) foldOnceCutArrives(d *draft, now time.Time) {
 	waited := now.Sub(d.heardAt)
-	switch {
+	switch _, isKnown := c.expected(); {
 	case c.store.Clock().Includes(d.value.Advance):
 		c.fold(d, now)
 	case c.store.CatchingUp() && waited < backlogWait:
 		// The candidate would bring the same changes again, from the same few
 		// uplinks, and ahead of the backlog that everyone is waiting for.
 		c.reportProgress(now)
-	case c.seen.Named() && waited >= c.cutTimeout():
+	case isKnown && waited >= c.cutTimeout():
 		d.tried = c.seen.Ballot
 	}
 }
 
 // reportProgress holds off rescuers, if the ballot is waiting for this node's fold or fetch.
-// Until the hash is named, any node's fold may be the one that corroborates it.
+// Until the hash is known, any node's fold may be the one that corroborates it.
 // After that, only a voter's matters.
 func (c *Compact) reportProgress(now time.Time) {
 	awaited := c.node.Voting() && c.decision.at.IsZero()
-	if !c.seen.Named() && c.current != nil {
+	if _, isKnown := c.expected(); !isKnown && c.current != nil {
 		_, corroborated := c.current.corroborated()
 		awaited = !corroborated
 	}
@@ -213,11 +227,11 @@ func (c *Compact) fold(d *draft, now time.Time) {
 	})
 }
 
-// fetchProposal asks once in each attempt, and again after a fetch has ended
+// fetchCandidate asks once in each attempt, and again after a fetch has ended
 // without leaving the snapshot here.
-func (c *Compact) fetchProposal(now time.Time) {
+func (c *Compact) fetchCandidate(hash epoch.Hash, now time.Time) {
 	in := c.instance
-	want := fetch{hash: c.seen.Proposal.Hash, attempt: c.seen.Ballot.Round / roundsPerAttempt}
+	want := fetch{hash: hash, attempt: c.seen.Ballot.Round / roundsPerAttempt}
 	if in.fetch == want || now.Before(in.fetch.retryAt) {
 		return
 	}

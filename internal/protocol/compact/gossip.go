@@ -14,6 +14,7 @@ import (
 type link struct {
 	id        host.Link
 	epoch     epoch.ID
+	attends   epoch.ID      // the last later one that it has spoken of, as an absentee
 	roundTrip time.Duration // zero until measured
 	known     known
 }
@@ -21,14 +22,16 @@ type link struct {
 // known is what a neighbour knows of this instance, having said it or been sent it.
 // Links are ordered and lose nothing, so nothing is ever sent twice.
 type known struct {
-	term      bool // that it has begun, and with which seats
-	gossip    paxos.Gossip
-	progress  uint64
-	values    []paxos.ValueID // the last maxDrafts
-	draft     paxos.ValueID   // that witnesses and review are of
-	witnesses []witness
-	review    review
-	clocks    clockSample
+	term         bool // that it has begun, and with which seats
+	greeted      bool // by this node, as an absentee
+	gossip       paxos.Gossip
+	announcement announcement
+	progress     uint64
+	values       []paxos.ValueID // the last maxDrafts
+	draft        paxos.ValueID   // that witnesses and review are of
+	witnesses    []witness
+	review       review
+	clocks       clockSample
 
 	// A link is timed once in each round, and never while the vote is idle.
 	pingedIn uint64
@@ -60,6 +63,9 @@ func (k *known) addWitnesses(of paxos.ValueID, all []witness) (added []witness) 
 
 // SetNeighbour notes a new neighbour, or that one has changed its epoch.
 func (c *Compact) SetNeighbour(id host.Link, at epoch.ID) {
+	if c.absentee != nil {
+		c.absentee.SetNeighbour(id, at)
+	}
 	l := c.link(id)
 	if l == nil {
 		l = &link{id: id}
@@ -78,6 +84,9 @@ func (c *Compact) SetNeighbour(id host.Link, at epoch.ID) {
 
 // DropNeighbour forgets a link.
 func (c *Compact) DropNeighbour(id host.Link) {
+	if c.absentee != nil {
+		c.absentee.DropNeighbour(id)
+	}
 	c.links = slices.DeleteFunc(c.links, func(l *link) bool { return l.id == id })
 }
 
@@ -102,8 +111,13 @@ func (c *Compact) Receive(from host.Link, body []byte) error {
 	if err != nil {
 		return fmt.Errorf("read compaction frame: %w", err)
 	}
-	if m.parent != c.parent {
+	if m.parent != c.parent && c.absentee != nil {
+		return c.absentee.Receive(from, body)
+	} else if m.parent != c.parent {
 		return nil // it crossed a swap
+	}
+	if !c.hearsOfVote(l) && l.epoch.Number < c.parent.Number {
+		l.attends, c.unsent = c.parent, true
 	}
 	if m.term > c.term.Number && m.seats != nil {
 		c.beginTerm(paxos.Term{Number: m.term, Seats: m.seats})
@@ -125,7 +139,7 @@ func (c *Compact) Receive(from host.Link, body []byte) error {
 	l.known.progress = max(l.known.progress, m.progress)
 	if m.progress > c.progress {
 		c.progress = m.progress
-		c.progressAt = now
+		c.progressAt, c.othersProgressAt = now, now
 		c.markActive(now)
 	}
 	if d := c.findDraft(m.draft); d != nil {
@@ -146,6 +160,8 @@ func (c *Compact) Receive(from host.Link, body []byte) error {
 	l.known.gossip = l.known.gossip.Merge(m.gossip)
 	c.node.Hear(m.gossip)
 	c.observe(now) // pins now, before the changes that follow this frame
+	l.known.announcement = l.known.announcement.Merge(m.announcement)
+	c.hearAnnouncement(m.announcement, now)
 	return nil
 }
 
@@ -174,7 +190,7 @@ func (c *Compact) sendGossip(now time.Time) {
 	c.unsent = false
 	c.sentAt = now
 	for _, l := range c.links {
-		if c.onSameEpoch(l) {
+		if c.hearsOfVote(l) {
 			c.tell(l, now)
 		}
 	}
@@ -197,6 +213,9 @@ func (c *Compact) tell(l *link, now time.Time) {
 	var fresh bool
 	m.gossip, fresh = c.seen.Beyond(l.known.gossip)
 	l.known.gossip = l.known.gossip.Merge(m.gossip)
+	if sum := l.known.announcement.Merge(c.announcement); sum != l.known.announcement && !c.seen.Named() {
+		m.announcement, l.known.announcement, fresh = c.announcement, sum, true
+	}
 	if c.progress > l.known.progress {
 		m.progress = c.progress
 		l.known.progress = c.progress

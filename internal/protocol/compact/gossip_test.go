@@ -117,13 +117,13 @@ func FuzzReceive(f *testing.F) {
 }
 
 func FuzzVote(f *testing.F) {
-	f.Add(encodeVote(paxos.Record{Parent: sampleParent, Promised: sampleProposal.Ballot, Accepted: sampleProposal}, sampleValue.Voters, 0, &sampleValue))
+	f.Add(encodeVote(paxos.Record{Parent: sampleParent, Promised: sampleProposal.Ballot, Accepted: sampleProposal}, sampleValue.Voters, 0, &sampleValue, epoch.Hash{4}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var first, again voteFile
 		if first.decode(body) != nil {
 			return
 		}
-		if err := again.decode(encodeVote(first.record, first.seats, first.forgotIn, first.value)); err != nil || !reflect.DeepEqual(again, first) {
+		if err := again.decode(encodeVote(first.record, first.seats, first.forgotIn, first.value, first.absentFrom)); err != nil || !reflect.DeepEqual(again, first) {
 			t.Fatalf("%+v came back as %+v, %v", first, again, err)
 		}
 	})

@@ -9,7 +9,8 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 )
 
-const frameVersion = 4
+// A frame of withAnnouncement has one after all its other parts. Release 0.4.0 reads none.
+const frameVersion, withAnnouncement = 4, 5
 
 // The flags of a frame. Its parts follow in this order.
 const (
@@ -26,17 +27,18 @@ const (
 // message is a frame, as docs/formats/compact.md lays it out. Every part but
 // the parent and the term is optional.
 type message struct {
-	parent     epoch.ID
-	term       uint64
-	ping, pong bool
-	value      *paxos.Value
-	gossip     paxos.Gossip
-	progress   uint64
-	draft      paxos.ValueID // that the witnesses folded, and the review is of
-	witnesses  []witness
-	review     review
-	clocks     clockSample
-	seats      []epoch.Voter // of the term
+	parent       epoch.ID
+	term         uint64
+	ping, pong   bool
+	value        *paxos.Value
+	gossip       paxos.Gossip
+	progress     uint64
+	draft        paxos.ValueID // that the witnesses folded, and the review is of
+	witnesses    []witness
+	review       review
+	clocks       clockSample
+	seats        []epoch.Voter // of the term
+	announcement announcement
 }
 
 func (m message) tellsOfDraft() bool { return len(m.witnesses) > 0 || m.review != review{} }
@@ -84,6 +86,10 @@ func (m message) encode() []byte {
 		b[flags] |= flagSeats
 		b = epoch.AppendVoters(b, m.seats)
 	}
+	if m.announcement != (announcement{}) {
+		b[0] = withAnnouncement
+		b = m.announcement.Append(b)
+	}
 	return b
 }
 
@@ -91,8 +97,9 @@ func (m message) encode() []byte {
 // frame about any other epoch it reads only which.
 func decode(body []byte, parent epoch.ID, voters int) (message, error) {
 	r := wire.NewReader(string(body))
-	if version := r.Byte(); version != frameVersion {
-		return message{}, fmt.Errorf("%w: version %d (this build reads %d)", wire.ErrMalformed, version, frameVersion)
+	version := r.Byte()
+	if version != frameVersion && version != withAnnouncement {
+		return message{}, fmt.Errorf("%w: version %d (this build reads %d and %d)", wire.ErrMalformed, version, frameVersion, withAnnouncement)
 	}
 	flags := r.Byte()
 	m := message{parent: epoch.ReadID(r)}
@@ -132,6 +139,11 @@ func decode(body []byte, parent epoch.ID, voters int) (message, error) {
 	}
 	if flags&flagSeats != 0 {
 		if m.seats = epoch.ReadVoters(r); len(m.seats) == 0 {
+			r.Fail()
+		}
+	}
+	if version == withAnnouncement {
+		if m.announcement = paxos.ReadGossip(r, voters); !m.announcement.Named() {
 			r.Fail()
 		}
 	}

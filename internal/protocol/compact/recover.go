@@ -59,6 +59,9 @@ func (c *Compact) recoveryDue(now time.Time) bool {
 	if r.inTouchSince.IsZero() || !c.wantsSeat() || c.awaitsVoters() {
 		return false
 	}
+	if c.isSuspended(c.cfg.Name) && c.cfg.Sharing.Due() { // no quorum needs it, and it might outbid a leader that it has yet to hear of
+		return false
+	}
 	pause := c.recoveryPause()
 	return now.Sub(later(r.inTouchSince, c.termBegan)) >= pause && c.silence(now) >= pause
 }

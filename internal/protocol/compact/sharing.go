@@ -14,27 +14,39 @@ type Sharing interface {
 	// Due reports that depots are waiting for such an epoch, and Led that some ballot's owner is at work on one.
 	Due() bool
 	Led() bool
+	// CouldBeCalledBy reports whether the return of so many depots might make one due.
+	CouldBeCalledBy(depots int) bool
 	// Gather is called at every tick by the owner of a ballot that is free to choose its cut, until it is ready.
 	// With a nil cut, the epoch is an ordinary one.
 	Gather(paxos.Ballot) (cut clock.Vector, ready bool)
 	// Dropping and Drafted follow at once, if there was a cut. The first gives [epoch.Plan.Dropping].
 	Dropping() []clock.Dot
 	Drafted(paxos.ValueID, epoch.Plan)
-	// Joined gives the owner the candidate, or else says whether it may yet come.
+	// Joined gives the owner the candidate, and says whether it must wait before it proposes one.
 	Joined(paxos.ValueID) (id epoch.ID, working bool)
 	// Shares tells any node that a value is being folded in shards.
 	Shares(paxos.ValueID) bool
+	// Announced gives any node the candidate, which it may fetch before that is proposed, or else zero.
+	Announced(paxos.ValueID) epoch.ID
+	// ShareOut is called at every tick by the owner of an ordinary value that no fold has ended for. It may have that folded in
+	// shards as well, for which Shares is false. Serves tells a node that it must then fetch, since others need its part.
+	ShareOut(value paxos.ValueID, voters int)
+	Serves(paxos.ValueID) bool
 }
 
 type noSharing struct{}
 
 func (noSharing) Due() bool                                { return false }
 func (noSharing) Led() bool                                { return false }
+func (noSharing) CouldBeCalledBy(int) bool                 { return false }
+func (noSharing) ShareOut(paxos.ValueID, int)              {}
+func (noSharing) Serves(paxos.ValueID) bool                { return false }
 func (noSharing) Gather(paxos.Ballot) (clock.Vector, bool) { return nil, true }
 func (noSharing) Dropping() []clock.Dot                    { return nil }
 func (noSharing) Drafted(paxos.ValueID, epoch.Plan)        {}
 func (noSharing) Joined(paxos.ValueID) (epoch.ID, bool)    { return epoch.ID{}, false }
 func (noSharing) Shares(paxos.ValueID) bool                { return false }
+func (noSharing) Announced(paxos.ValueID) epoch.ID         { return epoch.ID{} }
 
 // Convene opens a ballot that has been wanted for so long, if this node's turn has come and no other is making progress.
 // Turns are shorter than the timer's, since depots are waiting.
@@ -112,24 +124,48 @@ func (c *Compact) draftOnceItHasLeft(now time.Time) {
 	}
 }
 
-// nameJoined proposes the hash that a draft's shards came to, and reports whether they have or may yet.
-func (c *Compact) nameJoined(d *draft, now time.Time) bool {
-	id, working := c.cfg.Sharing.Joined(d.id)
-	switch {
-	case working:
-		c.signalProgress(now)
-	case id == epoch.ID{}:
-		return false
-	case c.isCleared(d):
-		c.node.Name(id.Hash)
-		c.observe(now)
+// joined is the hash that a draft's shards have come to, once it may be proposed, or else zero.
+func (c *Compact) joined(d *draft, now time.Time) epoch.Hash {
+	if _, isKnown := c.expected(); !isKnown && len(d.witnesses) == 0 {
+		c.cfg.Sharing.ShareOut(d.id, c.seen.Promises.Count())
 	}
-	return true
+	id, working := c.cfg.Sharing.Joined(d.id)
+	if !working {
+		return id.Hash
+	}
+	if id == (epoch.ID{}) || c.silence(now) >= 2*progressEvery { // so that those who fetch it are heard
+		c.signalProgress(now)
+	}
+	return epoch.Hash{}
+}
+
+// Unhashed is the value that this node is folding, if no hash is known for it yet, or else zero.
+func (c *Compact) Unhashed() paxos.ValueID {
+	if c.instance == nil || c.folding == nil || c.folding.id != c.seen.Draft {
+		return paxos.ValueID{}
+	}
+	if _, isKnown := c.expected(); isKnown {
+		return paxos.ValueID{}
+	}
+	return c.folding.id
 }
 
 // Advancing reports that a successor is [Compact.Imminent], and that its ballot has not stalled.
 func (c *Compact) Advancing() bool {
 	return c.Imminent() && c.silence(c.host.Now()) < c.ballotTimeout()
+}
+
+// IdleFor reports that no node has worked toward the highest ballot's value for so long, and that it is undecided. Its rescues may go on.
+func (c *Compact) IdleFor(d time.Duration) bool {
+	if c.instance == nil || c.current == nil || c.folding != nil || c.decided() {
+		return false
+	}
+	return c.host.Now().Sub(later(later(c.progressAt, c.headwayAt), later(c.current.heardAt, c.current.foldBegan))) >= d
+}
+
+// OthersAtWork reports that another node has lately said that the ballot waits for its fold or its fetch.
+func (c *Compact) OthersAtWork() bool {
+	return c.instance != nil && c.host.Now().Sub(c.othersProgressAt) < c.ballotTimeout()
 }
 
 // Plan spells out a value that this node has heard of.

@@ -92,7 +92,8 @@ func (c *Compact) Imminent() bool {
 		return false
 	}
 	hasFolded := c.current != nil && c.current.result != epoch.Hash{}
-	return c.folding != nil || hasFolded || c.seen.Named() && c.draftsEpoch()
+	_, isKnown := c.expected()
+	return c.folding != nil || hasFolded || isKnown && c.draftsEpoch()
 }
 
 // ProposedVoters has the list of voters in each value that this node has seen proposed for the next epoch.
@@ -158,7 +159,11 @@ func (c *Compact) stall() string {
 	case !short && c.active():
 		return "" // the present attempt may well succeed
 	case c.unbuilt.Drafted():
-		lacking := c.voterNames(func(seat int) bool { return !c.unbuilt.Named() || !c.unbuilt.Accepts.Has(seat) })
+		holders := c.unbuilt
+		if !holders.Named() && c.announcement.Ballot == holders.Ballot {
+			holders = c.announcement
+		}
+		lacking := c.voterNames(func(seat int) bool { return !holders.Named() || !holders.Accepts.Has(seat) })
 		return stalled + fmt.Sprintf("enough voters answered, but too few could build or store the epoch. "+
 			"Look for a full or failing disk in the alarms of %s, and then run: tideline compact", listSome(lacking))
 	}

@@ -56,6 +56,10 @@ type depot struct {
 	faulty     bool // its folds give the wrong hash
 	inexact    bool // its folds fail
 	catchingUp bool
+	// stays keeps it from any newer epoch, and fetchedAhead is a snapshot that it keeps all the same.
+	stays        bool
+	fetchedAhead epoch.ID
+
 	uplinkBusy bool          // so no cut has left it
 	newcomer   string        // whom it would seat beside the members
 	objects    bool          // to any change of seats
@@ -63,10 +67,11 @@ type depot struct {
 	skew       time.Duration // of its wall clock
 
 	// These survive a restart.
-	fs    *memfs.FS
-	epoch epoch.ID
-	clock clock.Vector
-	shelf map[epoch.ID]bool
+	fs      *memfs.FS
+	epoch   epoch.ID
+	genesis epoch.Hash
+	clock   clock.Vector
+	shelf   map[epoch.ID]bool
 
 	compact *Compact
 	writer  clock.WriterID
@@ -85,7 +90,7 @@ func newSwarm(t testing.TB, seed uint64, size int, path simnet.Path, every time.
 		name := fmt.Sprintf("depot-%03d", i)
 		d := &depot{
 			Node: s.AddNode(name, name), swarm: s, index: i, foldTime: 30 * time.Millisecond,
-			fs: memfs.New(seed), epoch: first, shelf: map[epoch.ID]bool{},
+			fs: memfs.New(seed), epoch: first, genesis: first.Hash, shelf: map[epoch.ID]bool{},
 			writer: clock.WriterID(s.Rand().Uint64()),
 		}
 		d.clock = clock.Vector{d.writer: 1}
@@ -151,12 +156,12 @@ func bytesSent(d *depot) int { return int(d.Sent[host.TopicCompact]) }
 
 func (d *depot) boot() {
 	var err error
-	if d.compact, err = New(d, Config{Name: d.Name, Writer: d.writer, Every: d.swarm.every, Wall: d.wall}, d.fs, d); err != nil {
+	if d.compact, err = New(d, Config{Name: d.Name, Writer: d.writer, Every: d.swarm.every, Wall: d.wall, Genesis: func() epoch.Hash { return d.genesis }}, d.fs, d); err != nil {
 		d.swarm.t.Fatal(err)
 	}
 	d.links, d.target, d.pins = map[host.Link]string{}, epoch.ID{}, 0
 	d.collect()
-	d.compact.SetReady(true)
+	d.compact.SetReady(!d.stays)
 	d.adopt(d.epoch)
 	d.Start(d)
 	for _, p := range d.peers {
@@ -213,7 +218,7 @@ func (d *depot) adopt(id epoch.ID) {
 // collect deletes every candidate that may be deleted, as soon as it may.
 func (d *depot) collect() {
 	maps.DeleteFunc(d.shelf, func(id epoch.ID, _ bool) bool {
-		return id != d.epoch && id != d.target && !d.compact.Needs(id)
+		return id != d.epoch && id != d.target && id != d.fetchedAhead && !d.compact.Needs(id)
 	})
 }
 
@@ -249,7 +254,7 @@ func (d *depot) LinkDown(link host.Link) {
 func (d *depot) Receive(link host.Link, f host.Frame) {
 	if f.Topic == host.TopicMesh {
 		id := epoch.ReadID(wire.NewReader(string(f.Body)))
-		if id.Number > d.target.Number {
+		if id.Number > d.target.Number && !d.stays {
 			d.target = id
 		}
 		d.compact.SetNeighbour(link, id)
@@ -327,8 +332,8 @@ func (d *depot) available(id epoch.ID) bool {
 	})
 }
 
-func (d *depot) FoldIsSlow() bool {
-	return d.fetchTime > 0 && d.foldEnds-d.swarm.Elapsed() > FoldPatience
+func (d *depot) FoldIsSlow(limit time.Duration) bool {
+	return d.fetchTime > 0 && d.foldEnds-d.swarm.Elapsed() > limit
 }
 
 func (d *depot) CatchingUp() bool { return d.catchingUp }

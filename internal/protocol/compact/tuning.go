@@ -46,11 +46,14 @@ const (
 	// The commit waits for the next straggler between these bounds [8].
 	minStragglerWait = 150 * time.Millisecond
 	maxStragglerWait = 30 * time.Second
-	// FoldPatience is how long it waits for all folds, from the naming of their hash. It is about what a
+	// foldPatience is how long it waits for all folds, from the naming of their hash. It is about what a
 	// fetch takes when many make one, so a node that would need longer fetches instead [710].
-	FoldPatience = 30 * time.Second
+	foldPatience = 30 * time.Second
 	// lastCall is how long it waits for stragglers from the quorum on, even if that came later [710].
+	// It waits no longer than that once nine in ten have accepted, and a fold that would need longer then fetches [841].
 	lastCall = 8 * time.Second
+	// A hash that has taken under quickFold is proposed without being announced [841].
+	quickFold = time.Second
 
 	// clocksAgreeWithin is how far apart two readings of sound clocks may be. It
 	// allows for the time that word of a ballot takes to spread [56].

@@ -30,6 +30,8 @@ type voteFile struct {
 	// value is the accepted proposal's, if known, so that others can still fold
 	// it after every node has restarted.
 	value *paxos.Value
+	// absentFrom is the swarm's genesis if the record is an absentee's, and otherwise zero. Such a record has a value.
+	absentFrom epoch.Hash
 	// attempt is the last record written. Even if that failed, it may be what a
 	// restart finds.
 	attempt paxos.Record
@@ -59,12 +61,15 @@ func (f *voteFile) load(from vfs.FS) error {
 	return nil
 }
 
-func encodeVote(r paxos.Record, seats []epoch.Voter, forgotIn uint64, v *paxos.Value) []byte {
+func encodeVote(r paxos.Record, seats []epoch.Voter, forgotIn uint64, v *paxos.Value, absentFrom epoch.Hash) []byte {
 	b := binary.AppendUvarint(epoch.AppendVoters(r.Append(nil), seats), forgotIn)
 	if v == nil {
 		return b
 	}
-	return v.Append(b)
+	if b = v.Append(b); absentFrom == (epoch.Hash{}) {
+		return b
+	}
+	return append(b, absentFrom[:]...)
 }
 
 func (f *voteFile) decode(body []byte) error {
@@ -74,10 +79,14 @@ func (f *voteFile) decode(body []byte) error {
 	if r.Len() > 0 {
 		value = new(paxos.ReadValue(r))
 	}
+	var absentFrom epoch.Hash
+	if r.Len() > 0 {
+		absentFrom = epoch.ReadHash(r)
+	}
 	if err := r.Done(); err != nil {
 		return err
 	}
-	f.record, f.seats, f.forgotIn, f.value = record, seats, forgotIn, value
+	f.record, f.seats, f.forgotIn, f.value, f.absentFrom = record, seats, forgotIn, value, absentFrom
 	return nil
 }
 
@@ -92,7 +101,7 @@ func (c *Compact) resumeVote() {
 		c.learnValue(*c.disk.value)
 	}
 	if c.disk.damaged && c.disk.lostIn.Number == 0 {
-		c.disk.lostIn, c.disk.forgotIn = c.parent, c.parent.Number
+		c.disk.lostIn, c.disk.forgotIn = c.parent, forgotUpToNow
 		c.log.Error(damagedAlarm, "epoch", c.parent)
 	}
 	c.applyTrust()
@@ -112,8 +121,7 @@ func (c *Compact) applyTrust() {
 
 // vote saves the next record, if one is due and the last is done.
 func (c *Compact) vote(now time.Time) {
-	failedLately := c.disk.err != nil && now.Sub(c.disk.failedAt) < errorPause
-	if c.disk.saving || failedLately {
+	if !c.maySave(now) {
 		return
 	}
 	record, due := c.node.Vote(c.canSupply)
@@ -126,6 +134,11 @@ func (c *Compact) vote(now time.Time) {
 	case c.vacancyIsUnsaved():
 		c.save(c.node.Record())
 	}
+}
+
+func (c *Compact) maySave(now time.Time) bool {
+	failedLately := c.disk.err != nil && now.Sub(c.disk.failedAt) < errorPause
+	return !c.disk.saving && !failedLately && !c.isOvertaken()
 }
 
 // canSupply reports whether this node has what others need if the proposal is decided.
@@ -153,13 +166,13 @@ func (c *Compact) disownDeadCandidate(now time.Time) {
 	}
 	triedByAll := last.Named() && last.Promises.Count() == len(c.voters) && last.Accepts.Count() == 0
 	lost := last.Proposal.Hash == record.Accepted.Hash && last.Ballot.Compare(record.Accepted.Ballot) > 0
-	if !triedByAll || !lost || c.disk.saving || c.decided() || c.canSupply(record.Accepted) {
+	if !triedByAll || !lost || c.disk.saving || c.isOvertaken() || c.decided() || c.canSupply(record.Accepted) {
 		return
 	}
 	c.log.Warn("giving up a candidate that this node has lost, and no other can supply", "epoch", c.candidate(record.Accepted.Hash))
 	c.node.Disown()
 	c.disownedIn = c.seen.Ballot
-	c.disk.forgotIn = c.parent.Number
+	c.disk.forgotIn = max(c.disk.forgotIn, c.parent.Number)
 	c.save(c.node.Record())
 }
 
@@ -171,7 +184,11 @@ func (c *Compact) save(record paxos.Record) {
 	c.disk.saving = true
 	c.disk.attempt = record
 	seats := c.term.Seats
-	to, body := c.disk.fs, encodeVote(record, seats, c.disk.forgotIn, value)
+	var absentFrom epoch.Hash
+	if c.isAbsentee {
+		absentFrom = c.cfg.Genesis()
+	}
+	to, body := c.disk.fs, encodeVote(record, seats, c.disk.forgotIn, value, absentFrom)
 	var err error
 	c.host.GoUrgently(func(context.Context) { err = vfs.Save(to, voteName, voteVersion, body) }, func() {
 		if err != nil && c.disk.err == nil {
@@ -183,7 +200,7 @@ func (c *Compact) save(record paxos.Record) {
 			c.disk.failedAt = c.host.Now()
 			return
 		}
-		c.disk.record, c.disk.seats, c.disk.value = record, seats, value
+		c.disk.record, c.disk.seats, c.disk.value, c.disk.absentFrom = record, seats, value, absentFrom
 		c.disk.damaged = false
 		if c.inThisTerm(record) {
 			c.node.Saved(record)

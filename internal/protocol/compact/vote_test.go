@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
@@ -161,7 +162,7 @@ func TestVouchingNeverMakesALostVoteSure(t *testing.T) {
 	s.Members[1].powerOff()
 	d := s.Members[2]
 	d.powerOff()
-	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil, 0, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
+	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil, 0, nil, epoch.Hash{})), d.fs.FlipBit(voteName, 20)); err != nil {
 		t.Fatal(err)
 	}
 	d.restart()
@@ -259,7 +260,7 @@ func TestADamagedVoteCountsOnlyWithEveryOther(t *testing.T) {
 	s := newSwarm(t, 6, 3, simnet.LAN, 0)
 	d := s.Members[2]
 	d.powerOff()
-	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil, 0, nil)), d.fs.FlipBit(voteName, 20)); err != nil {
+	if err := errors.Join(vfs.Save(d.fs, voteName, voteVersion, encodeVote(paxos.Record{}, nil, 0, nil, epoch.Hash{})), d.fs.FlipBit(voteName, 20)); err != nil {
 		t.Fatal(err)
 	}
 	d.restart()

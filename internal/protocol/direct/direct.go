@@ -30,6 +30,8 @@ const (
 	aliveEvery, silentFor = 2 * time.Second, 8 * time.Second
 	// idleFor ends a link that has carried nothing.
 	idleFor = time.Minute
+	// The end that was dialled numbers its own requests from beyond backNumbers.
+	backNumbers = 1 << 40
 )
 
 // A frame's first byte.
@@ -50,6 +52,9 @@ type Server func(request string, answer func([]byte))
 
 // Direct is one node's links.
 type Direct struct {
+	// Class may be set before the first link. It is [uplink.Bundles] otherwise.
+	Class uplink.Class
+
 	host   host.Host
 	topic  host.Topic
 	self   string
@@ -63,7 +68,7 @@ type Direct struct {
 	local []func()
 }
 
-// line is one link. Requests go from the end that dialled it.
+// line is one link.
 type line struct {
 	link      host.Link
 	to        Depot // zero if the other end dialled
@@ -98,7 +103,12 @@ func (d *Direct) Ask(to Depot, body []byte, done func(answer string, err error))
 		d.local = append(d.local, func() { d.serve(string(body), func(answer []byte) { done(string(answer), nil) }) })
 		return
 	}
-	l := d.lineTo(to)
+	d.AskOn(d.lineTo(to).link, body, done)
+}
+
+// AskOn is [Direct.Ask] on a link that it [Direct.Owns]. If the peer dialled that, it must speak [host.Version12].
+func (d *Direct) AskOn(link host.Link, body []byte, done func(answer string, err error)) {
+	l := d.byLink[link]
 	l.asked++
 	l.pending = append(l.pending, request{l.asked, d.host.Now(), done})
 	d.post(l, l.asked, body)
@@ -116,7 +126,7 @@ func (d *Direct) lineTo(to Depot) *line {
 
 func (d *Direct) add(l *line) *line {
 	l.usedAt, l.sentAt = d.host.Now(), d.host.Now()
-	l.queue = d.uplink.Queue(l.link, uplink.Bundles, func(most int) (int, bool) { return d.sendPiece(l, most) })
+	l.queue = d.uplink.Queue(l.link, d.Class, func(most int) (int, bool) { return d.sendPiece(l, most) })
 	d.lines, d.byLink[l.link] = append(d.lines, l), l
 	return l
 }
@@ -139,7 +149,7 @@ func (d *Direct) Welcome(link host.Link) bool {
 	if len(d.lines) >= maxGuests {
 		return false
 	}
-	d.add(&line{link: link, up: true, unclaimed: true})
+	d.add(&line{link: link, up: true, unclaimed: true, asked: backNumbers})
 	return true
 }
 
@@ -197,7 +207,7 @@ func (d *Direct) Tick() {
 		case !d.Owns(l.link):
 		case len(l.pending) > 0 && min(now.Sub(l.pending[0].at), d.host.Quiet(l.link)) > silentFor, !busy && now.Sub(l.usedAt) > idleFor:
 			d.close(l)
-		case (l.begun || l.to == Depot{} && (busy || len(l.partial) > 0)) && now.Sub(l.sentAt) > aliveEvery:
+		case (l.begun || l.owed > 0 || l.to == Depot{} && (busy || len(l.partial) > 0)) && now.Sub(l.sentAt) > aliveEvery:
 			d.send(l, frameAlive, nil)
 		case !l.begun:
 			d.push(l)
@@ -278,7 +288,7 @@ func (d *Direct) Receive(link host.Link, body []byte) error {
 }
 
 func (d *Direct) deliver(l *line, number uint64, message string) error {
-	if l.to == (Depot{}) {
+	if wasDialled := l.to == (Depot{}); wasDialled == (number <= backNumbers) {
 		l.owed++
 		d.serve(message, func(answer []byte) {
 			if l.up {

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 	"github.com/tidewater-freight/tideline/internal/protocol/window"
 )
@@ -72,8 +73,10 @@ type round struct {
 	held, cursor clock.Vector
 	parcels      []parcel      // that have yet to be sent in full
 	queue        *uplink.Queue // nil while held is
-	// isRepeat says that it has runs of an earlier round, of which some other neighbour may have kept more.
+	// isRepeat says that it has runs of an earlier round, or may have those of an earlier process, of which some other neighbour may have kept more.
 	isRepeat bool
+	// partial is what the taker has kept of some parcel. It is zero once one has been posted.
+	partial resume.Point
 	// heardAt is the last answer, or the last time that none was owed.
 	heardAt, nextParcelAt time.Time
 }
@@ -162,7 +165,7 @@ func (g *Giver) Tick() {
 		if r.isSettled() {
 			r.heardAt = now
 		}
-		if r.isRepeat && len(r.parcels) > 0 {
+		if r.isRepeat && (len(r.parcels) > 0 || g.large) {
 			g.askOthers(r, now)
 		}
 		if (g.isLeaf || g.waited >= patience) && !g.packing && len(r.parcels) == 0 && !now.Before(r.nextParcelAt) {
@@ -201,7 +204,7 @@ func (g *Giver) begin(to *neighbour, now time.Time) {
 		return
 	}
 	g.rounds++
-	g.round = &round{number: g.rounds, to: to, writers: own, heardAt: now}
+	g.round = &round{number: g.rounds, to: to, writers: own, heardAt: now, isRepeat: len(own) > 1}
 	g.ask(g.round, to)
 }
 
@@ -259,7 +262,7 @@ func (g *Giver) Receive(link host.Link, body []byte) error {
 		}
 		if r.held != nil {
 			g.end()
-			r = &round{number: r.number, writers: r.writers, heardAt: g.host.Now()}
+			r = &round{number: r.number, writers: r.writers, heardAt: g.host.Now(), isRepeat: r.isRepeat}
 			g.round = r
 		}
 		r.to = g.neighbours[i]

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 )
 
 // parcel is some changes that are applied together.
@@ -49,7 +50,8 @@ func (g *Giver) pack(r *round) {
 
 // isDue reports that the backlog should leave now.
 func (g *Giver) isDue() bool {
-	return !g.large || g.isLeaf || g.takes != host.Forever && g.source.IsDue(g.waited, g.takes)
+	hasBegun := g.round.partial.Bytes() > 0 && g.takes != host.Forever
+	return !g.large || g.isLeaf || hasBegun || g.takes != host.Forever && g.source.IsDue(g.waited, g.takes)
 }
 
 // packRecent needs no scan, and lets the taker stream the changes on one by one. It fails unless memory has them all, and they are small.
@@ -107,6 +109,7 @@ func (g *Giver) packRuns(r *round, after []clock.Dot, changes clock.Seq) {
 			g.takes = host.Forever
 		}
 		if g.isDue() {
+			r.putBegunFirst(parcels)
 			g.unlanded = parcels
 			g.post(r, parcels...)
 			g.push(r)
@@ -120,6 +123,7 @@ func (g *Giver) post(r *round, parcels ...parcel) {
 	} else if r.isUnused() {
 		g.log.Info("handing in this depot's changes while it is behind", "epoch", g.epoch, "to", r.to.epoch)
 	}
+	first := len(r.parcels)
 	for _, p := range parcels {
 		for _, end := range p.ends {
 			g.source.Leaving(end)
@@ -127,4 +131,7 @@ func (g *Giver) post(r *round, parcels ...parcel) {
 		}
 	}
 	r.parcels, g.large, g.takes = append(r.parcels, parcels...), false, 0
+	p := &r.parcels[first] // after a restart, the same changes pack to the same bytes
+	p.rest, p.resumes = r.partial.Rest(p.rest)
+	r.partial = resume.Point{}
 }

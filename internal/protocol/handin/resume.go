@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 )
 
@@ -12,20 +13,32 @@ import (
 
 // resend posts the runs of an earlier round that are still of use, less what the taker has of them.
 func (g *Giver) resend(r *round, partial resume.Point) {
+	r.partial = partial
+	r.putBegunFirst(g.unlanded)
 	for _, p := range g.unlanded {
 		end := p.ends[0]
 		isStillOwn := slices.ContainsFunc(r.writers, func(d clock.Dot) bool { return d.Writer == end.Writer && d.Seq >= end.Seq })
 		if isStillOwn && p.from <= r.held[end.Writer] {
-			p.rest, p.resumes = partial.Rest(p.rest)
-			partial = resume.Point{}
 			g.post(r, p)
 			r.isRepeat = true
 		}
 	}
 }
 
+// putBegunFirst orders some runs, which are of different writers. Any other would take the place of what the taker has kept.
+func (r *round) putBegunFirst(runs []parcel) {
+	for i, p := range runs {
+		if _, resumes := r.partial.Rest(p.rest); resumes {
+			runs[0], runs[i] = p, runs[0]
+		}
+	}
+}
+
 // isFurtherOn reports that another neighbour has kept more of the first run than the round's own taker has.
 func (g *Giver) isFurtherOn(r *round, partial resume.Point) bool {
+	if r.isUnused() && len(r.parcels) == 0 {
+		return partial.Bytes() > r.partial.Bytes()
+	}
 	if !r.isRepeat || len(g.unlanded) == 0 || len(r.parcels) != len(g.unlanded) {
 		return false
 	}
@@ -69,11 +82,41 @@ func (t *Taker) takeRemnant(in *intake) (partial []byte) {
 	return partial
 }
 
+// Outlast has the starts of parcels kept through a restart, and takes over those of the last process.
+func (t *Taker) Outlast(disk *resume.Disk) {
+	owner := resume.Parcels
+	if t.ofLeaves {
+		owner = resume.LeafParcels
+	}
+	for _, found := range disk.Register(owner, t.unfinished) {
+		label, partial := found.Start()
+		t.remnants = append(t.remnants, remnant{clock.ReadDots(wire.NewReader(label)), partial, t.host.Now()})
+	}
+}
+
+func (t *Taker) unfinished() (all []resume.Unfinished) {
+	add := func(writers []clock.Dot, partial []byte) {
+		if len(partial) > 0 {
+			all = append(all, resume.Start(string(clock.AppendDots(nil, writers)), partial)...)
+		}
+	}
+	for _, in := range t.intakes {
+		add(in.ask.own, in.partial)
+	}
+	for _, r := range t.remnants {
+		if slices.ContainsFunc(r.writers, t.lacks) { // what has come some other way may since have been erased
+			add(r.writers, r.partial)
+		}
+	}
+	return all
+}
+
+func (t *Taker) lacks(d clock.Dot) bool { return t.sink.Seq(d.Writer) < d.Seq }
+
 // Tick drops the remnants whose changes have come some other way, and those that are old or too many.
 func (t *Taker) Tick() {
 	if !t.ofLeaves { // a leaf's have no other way
-		lacks := func(d clock.Dot) bool { return t.sink.Seq(d.Writer) < d.Seq }
-		t.remnants = slices.DeleteFunc(t.remnants, func(r remnant) bool { return !slices.ContainsFunc(r.writers, lacks) })
+		t.remnants = slices.DeleteFunc(t.remnants, func(r remnant) bool { return !slices.ContainsFunc(r.writers, t.lacks) })
 	}
 	bytes := 0
 	for i, r := range slices.Backward(t.remnants) {

@@ -56,6 +56,8 @@ type intake struct {
 	left     int      // of that parcel
 	queue    []parcel // whole, and in order; a job may have the first
 	busy     bool
+	// offered is the remnant that the giver has been told of.
+	offered resume.Point
 }
 
 // NewTaker returns a taker with nothing under way.
@@ -70,6 +72,9 @@ func NewLeafTaker(h host.Host, s Sink, log *slog.Logger) *Taker {
 
 // Parcels counts those that have been applied.
 func (t *Taker) Parcels() uint64 { return t.parcels }
+
+// IsBusy reports whether a job is applying some run.
+func (t *Taker) IsBusy() bool { return len(t.applying) > 0 }
 
 // Applying reports whether a job has changes of a writer, which may show even after their link has ended.
 func (t *Taker) Applying(w clock.WriterID) bool { return slices.Contains(t.applying, w) }
@@ -123,7 +128,8 @@ func (t *Taker) answer(in *intake, about []clock.Dot) {
 	a := answer{round: in.ask.round, received: in.received, held: held.Dots()}
 	if in.received == 0 {
 		if i := t.remnantFor(in); i >= 0 {
-			a.partial = resume.At(t.remnants[i].partial)
+			in.offered = resume.At(t.remnants[i].partial)
+			a.partial = in.offered
 		}
 	}
 	send(t.host, in.link, a)
@@ -140,7 +146,7 @@ func (t *Taker) add(in *intake, p piece) error {
 		return nil
 	}
 	if in.received == 0 {
-		if partial := t.takeRemnant(in); p.resumes && partial == nil { // it has just been dropped
+		if partial := t.takeRemnant(in); p.resumes && (partial == nil || resume.At(partial) != in.offered) { // it has just been dropped
 			t.refuse(in)
 			return nil
 		} else if p.resumes {

@@ -53,8 +53,8 @@ type progress struct {
 	aliveAt time.Time
 }
 
-// latest returns the highest call, or nil.
-func (b *board) latest() *progress {
+// latestOfAny returns the highest call, or nil.
+func (b *board) latestOfAny() *progress {
 	c := b.highest
 	if c == nil {
 		return nil
@@ -69,9 +69,9 @@ func (b *board) latest() *progress {
 	return p
 }
 
-// living returns the highest call, unless it has failed or its leader has gone silent.
-func (b *board) living(now time.Time) *progress {
-	if p := b.latest(); p != nil && !p.failed && now.Sub(p.aliveAt) < pulseWithin {
+// livingOfAny returns the highest call, unless it has failed or its leader has gone silent.
+func (b *board) livingOfAny(now time.Time) *progress {
+	if p := b.latestOfAny(); p != nil && !p.failed && now.Sub(p.aliveAt) < pulseWithin {
 		return p
 	}
 	return nil
@@ -133,14 +133,17 @@ func (h *Homecoming) SetNeighbour(link host.Link) {
 		return
 	}
 	to, now := &neighbour{link: link}, h.host.Now()
-	living := h.board.living(now) != nil
+	living := h.board.livingOfAny(now) != nil
 	for _, s := range h.board.order { // it would take an old offer or pulse for a new one
-		if n := h.board.notices[s]; s.kind == kindCall || s.kind == kindOffer && now.Sub(n.heardAt) < offerEvery || s.kind != kindOffer && living {
+		if n := h.board.notices[s]; s.kind == kindCall || s.kind.isRepeated() && now.Sub(n.heardAt) < offerEvery || !s.kind.isRepeated() && living {
 			to.unsent = append(to.unsent, n)
 		}
 	}
 	h.neighbours = append(h.neighbours, to)
 }
+
+// isRepeated reports that such a notice counts for offerLife, and belongs to no call.
+func (k kind) isRepeated() bool { return k == kindOffer || k == kindAbility }
 
 // DropNeighbour forgets a link.
 func (h *Homecoming) DropNeighbour(link host.Link) {
@@ -179,15 +182,21 @@ func (h *Homecoming) learn(n *notice, from host.Link) {
 
 // Receive takes a neighbour's frame. After an error the caller closes the link.
 func (h *Homecoming) Receive(link host.Link, body []byte) error {
+	at := slices.IndexFunc(h.neighbours, func(n *neighbour) bool { return n.link == link })
+	if at < 0 {
+		return nil
+	}
+	return h.takeFrame(h.neighbours[at], body)
+}
+
+func (h *Homecoming) takeFrame(from *neighbour, body []byte) error {
 	parent, notices, err := readFrame(body)
 	if err != nil {
 		return fmt.Errorf("read a homecoming's notices: %w", err)
 	}
-	at := slices.IndexFunc(h.neighbours, func(n *neighbour) bool { return n.link == link })
-	if parent != h.facts.Parent || at < 0 {
+	if parent != h.facts.Parent {
 		return nil
 	}
-	from := h.neighbours[at]
 	for _, n := range notices {
 		if known := h.board.notices[n.slot]; known != nil && known.serial >= n.serial {
 			from.unsent = slices.DeleteFunc(from.unsent, func(u *notice) bool { return u.slot == n.slot && u.serial <= n.serial })
@@ -198,7 +207,7 @@ func (h *Homecoming) Receive(link host.Link, body []byte) error {
 		if n.content, err = readContent(n.kind, n.body); err != nil {
 			return fmt.Errorf("read a homecoming's notice: %w", err)
 		}
-		h.learn(n, link)
+		h.learn(n, from.link)
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func (h *Homecoming) startCollecting(c *call, releases []bool) {
 	h.collecting = collecting{c, make([]*uncollected, len(releases))}
 	for shard, released := range releases {
 		if released {
-			h.collecting.shards[shard] = &uncollected{folders: c.inTurn(shard, h.host.Rand().IntN(foldersPerShard))}
+			h.collecting.shards[shard] = &uncollected{folders: c.inTurn(shard, h.host.Rand().IntN(teamSize))}
 		}
 	}
 }

@@ -10,22 +10,26 @@ import (
 // dialAhead makes the links that a new call will need of its leader and its folders, while the bundles are being sealed.
 func (h *Homecoming) dialAhead(c *call) {
 	for shard := range c.shards.Count() {
-		if c.id.leader == h.author || h.folds(c, shard) {
-			for _, i := range c.foldersOf(shard) {
-				h.Links.Dial(c.folders[i])
+		if c.id.leader == h.author || h.placeIn(c, shard) < teamSize {
+			for _, d := range c.inTurn(shard, 0) {
+				h.Links.Dial(d)
 			}
 		}
 	}
 }
 
-func (h *Homecoming) folds(c *call, shard int) bool {
-	return slices.ContainsFunc(c.foldersOf(shard), func(i int) bool { return c.folders[i].Name == h.cfg.Name })
+// placeIn is this node's among a shard's folders, or teamSize if it has none.
+func (h *Homecoming) placeIn(c *call, shard int) int {
+	if place := slices.IndexFunc(c.foldersOf(shard), func(i int) bool { return c.folders[i].Name == h.cfg.Name }); place >= 0 {
+		return place
+	}
+	return teamSize
 }
 
 // Consult carries a request to [Node.Consulted] at another folder, and reports whether that depot is one.
 // A shard's folders must hear from one another before they answer the leader. They have links already, so none need search the swarm.
 func (h *Homecoming) Consult(depot string, request []byte, done func([]byte, error)) bool {
-	c := h.board.living(h.host.Now())
+	c := h.board.livingOfAny(h.host.Now())
 	if c == nil || len(h.folder.folds) == 0 {
 		return false
 	}

@@ -23,10 +23,10 @@ type folder struct {
 	arrived []arrival
 	keeping bool
 
-	dialled *call         // the last for which it has made its links
-	begun   paxos.ValueID // the last whose shards this node took up unasked
-	folds   []*fold
-	jobs    int
+	dialled         *call         // the last for which it has made its links
+	begun           paxos.ValueID // the last whose shards this node took up unasked
+	folds           []*fold
+	jobs, shortJobs int
 	// brisk says that the last job's answers took less than a tick each.
 	brisk bool
 }
@@ -50,15 +50,19 @@ type fold struct {
 	shard     Shard // nil until it has all its inputs
 	resource  *resource
 	questions []question
-	withheld  func()             // gives its last answer, once it is safe
+	withheld  []func()           // give their answers, once it is safe
 	stop      context.CancelFunc // of its job
 	err       error              // once set, the answer to every question
 }
 
 type question struct {
+	kind byte // of its request
 	body string
 	done reply
 }
+
+// unasked has a shard folded.
+var unasked = question{kind: askEarly, done: func([]byte, error) {}}
 
 // keep makes slices durable.
 func (h *Homecoming) keep(slices []string, done reply) {
@@ -95,21 +99,27 @@ func (h *Homecoming) lend(keys bundle.Keys, bundles []bundle.ID, done reply) {
 }
 
 // question may be the first that a node hears of a shard: it is a spare, or the draft is on its way.
-func (h *Homecoming) question(value paxos.ValueID, shard int, body string, done reply) {
+func (h *Homecoming) question(value paxos.ValueID, shard int, q question) {
 	i := slices.IndexFunc(h.folder.folds, func(f *fold) bool { return f.value == value && f.number == shard })
 	if i < 0 {
 		if i = len(h.folder.folds); i == maxFolds {
-			done(nil, errors.New("it has too many shards"))
+			q.done(nil, errors.New("it has too many shards"))
 			return
 		}
 		h.folder.folds = append(h.folder.folds, &fold{value: value, number: shard, heardAt: h.host.Now()})
-		if body != "" {
-			h.question(value, shard, "", func([]byte, error) {})
+		if q.body != "" {
+			h.question(value, shard, unasked)
 		}
 	}
-	f := h.folder.folds[i]
-	if f.questions = append(f.questions, question{body, done}); f.err != nil {
-		f.fail(f.err)
+	switch f := h.folder.folds[i]; {
+	case f.err != nil:
+		q.done(nil, f.err)
+	case q.kind != askDisks:
+		f.questions = append(f.questions, q)
+	case f.shard != nil && f.shard.Folded():
+		f.withheld = append(f.withheld, func() { q.done(nil, f.err) })
+	default:
+		q.done(nil, errors.New("it has not folded that shard"))
 	}
 }
 
@@ -126,8 +136,9 @@ func (f *fold) fail(err error) {
 }
 
 func (f *fold) release() {
-	if give := f.withheld; give != nil {
-		f.withheld = nil
+	withheld := f.withheld
+	f.withheld = nil
+	for _, give := range withheld {
 		give()
 	}
 }
@@ -141,7 +152,7 @@ func (f *folder) dropAll() {
 }
 
 func (h *Homecoming) tendFolds(now time.Time) {
-	c := h.board.living(now)
+	c := h.board.livingOfAny(now)
 	if c != nil && c.call != h.folder.dialled && c.draft == nil {
 		h.folder.dialled = c.call
 		h.dialAhead(c.call)
@@ -149,8 +160,8 @@ func (h *Homecoming) tendFolds(now time.Time) {
 	if c != nil && c.draft != nil && c.draft.value != h.folder.begun && h.facts.OnParent {
 		h.folder.begun = c.draft.value
 		for shard := range c.shards.Count() {
-			if h.folds(c.call, shard) {
-				h.question(c.draft.value, shard, "", func([]byte, error) {})
+			if h.placeIn(c.call, shard) < teamSize {
+				h.question(c.draft.value, shard, unasked)
 			}
 		}
 	}
@@ -158,7 +169,7 @@ func (h *Homecoming) tendFolds(now time.Time) {
 	for _, f := range slices.Clone(h.folder.folds) {
 		overdue := now.Sub(f.heardAt) > inputsWithin
 		switch {
-		case !h.Shares(f.value) || f.number >= c.shards.Count():
+		case !h.isInShards(f.value) || f.number >= c.shards.Count():
 			if f.sought || overdue {
 				h.folder.folds = slices.DeleteFunc(h.folder.folds, func(other *fold) bool { return other == f })
 				f.fail(errOver)
@@ -168,21 +179,23 @@ func (h *Homecoming) tendFolds(now time.Time) {
 			h.seek(f, c)
 		case f.shard == nil:
 			h.openShard(f, c, overdue)
-		case f.withheld != nil && !f.shard.Safe():
-		case f.withheld != nil:
-			f.release()
-		case len(f.questions) > 0 && !f.resource.busy:
-			ready = append(ready, f)
+		default:
+			if f.shard.Safe() {
+				f.release()
+			}
+			if len(f.questions) > 0 && !f.resource.busy {
+				ready = append(ready, f)
+			}
 		}
 	}
-	h.answerSome(ready)
+	h.answerSome(c, ready)
 }
 
 // seek waits for the slices that are on their way, and borrows the rest. At least two of the shard's folders have each.
 func (h *Homecoming) seek(f *fold, c *progress) {
 	if !f.sought {
 		f.sought, f.missing = true, slices.Clone(c.draft.bundles)
-		f.lenders = slices.DeleteFunc(c.inTurn(f.number, h.host.Rand().IntN(foldersPerShard)), func(d direct.Depot) bool { return d.Name == h.cfg.Name })
+		f.lenders = slices.DeleteFunc(c.inTurn(f.number, h.host.Rand().IntN(teamSize)), func(d direct.Depot) bool { return d.Name == h.cfg.Name })
 	}
 	store, keys := h.node.Slices(), c.shards.Keys(f.number)
 	f.missing = slices.DeleteFunc(f.missing, func(id bundle.ID) bool { return store.Has(keys, id) })
@@ -204,11 +217,7 @@ func (h *Homecoming) openShard(f *fold, c *progress, overdue bool) {
 	plan, known := h.node.Plan(f.value)
 	switch {
 	case known && h.node.Clock().Includes(unbundled(plan, c.draft.bundles)):
-		var folders []string
-		for _, i := range c.foldersOf(f.number) {
-			folders = append(folders, c.folders[i].Name)
-		}
-		shard, err := h.node.OpenShard(h.facts.Parent, plan, c.shards.Keys(f.number), folders, c.draft.bundles)
+		shard, err := h.node.OpenShard(h.facts.Parent, plan, c.shards.Keys(f.number), c.namesOf(f.number), c.draft.bundles)
 		if err != nil {
 			f.fail(err)
 			return

@@ -19,6 +19,8 @@ type handing struct {
 	shipment *shipment // nil unless a bundle is on its way
 	vouching *vouching // nil once it has vouched, or cannot
 	lookedAt time.Time
+	// bypassed is the last notice that it has given to folders.
+	bypassed *notice
 }
 
 // shipment is one bundle, on its way to the folders.
@@ -34,6 +36,7 @@ type shipment struct {
 
 // parcel is one shard's slice. It goes to only one folder, since a returner's uplink is the narrowest place on its way.
 type parcel struct {
+	shard   int
 	slice   string
 	folders []direct.Depot // the first is the one to try
 	triedAt time.Time      // when that became so
@@ -49,10 +52,13 @@ func (p *parcel) tryNext(now time.Time) {
 // tendHandIn answers the living call, if it is for this depot and its cut is still open.
 func (h *Homecoming) tendHandIn(now time.Time) {
 	c, in := h.board.living(now), h.handing
+	if c != nil && c.draft == nil && in != nil && in.call == c.call && c.isEarly() && h.aloneAt.Equal(now) {
+		h.bypassNeighbours(in)
+	}
 	switch {
 	case c == nil || c.draft != nil:
 	case in == nil || in.call != c.call:
-		if c.general || h.returner.stage == holding {
+		if (c.general || h.returner.stage == holding) && !h.scales.reading {
 			h.answerCall(c.call, now)
 		}
 	case in.shipment != nil:
@@ -86,6 +92,16 @@ func (h *Homecoming) tell(in *handing, now time.Time) {
 	h.post(new(in.said))
 }
 
+// bypassNeighbours tells the leader by way of some folders. A depot behind NAT may lose all its hubs at once, and the cut would not wait for it to find others.
+func (h *Homecoming) bypassNeighbours(in *handing) {
+	if n := h.board.notices[slot{kindHanded, h.author}]; n != in.bypassed {
+		in.bypassed = n
+		for _, d := range in.call.inTurn(0, 0) {
+			h.ask(d, h.postRequest(n), func(string, error) {})
+		}
+	}
+}
+
 func (h *Homecoming) seal(in *handing, after []clock.Dot, proxy bool) {
 	c, s := in.call, &shipment{proxy: proxy, shards: in.call.shards.Count(), began: h.host.Now()}
 	in.shipment = s
@@ -93,13 +109,15 @@ func (h *Homecoming) seal(in *handing, after []clock.Dot, proxy bool) {
 	order := h.host.Rand().Perm(c.shards.Count())
 	turn := slices.IndexFunc(slices.SortedFunc(slices.Values(h.board.offers(s.began).standing), byAuthor), func(n *notice) bool { return n.author >= h.self() })
 	for _, shard := range order {
-		p := &parcel{triedAt: s.began, folders: c.inTurn(shard, shard+turn+1)}
+		p := &parcel{shard: shard, triedAt: s.began, folders: c.inTurn(shard, shard+turn+1)}
 		h.Links.Dial(p.folders[0])
 		s.parcels = append(s.parcels, p)
 	}
 	var sealed bundle.Bundle
+	read := h.scales.runs
+	h.scales.runs = nil
 	var err error
-	h.host.GoUrgently(func(ctx context.Context) { sealed, err = h.node.Seal(ctx, after, c.shards) }, func() {
+	h.host.GoUrgently(func(ctx context.Context) { sealed, err = h.node.Seal(ctx, after, c.shards, read...) }, func() {
 		switch {
 		case h.handing != in:
 		case err != nil:
@@ -136,7 +154,7 @@ func (h *Homecoming) ship(in *handing, now time.Time) {
 		case p.sending > 0 && !p.triedAt.After(p.sentAt):
 			p.tryNext(now)
 		case h.Links.Dial(p.folders[0]):
-			h.send(s, p)
+			h.send(in.call, s, p)
 		case now.Sub(p.triedAt) > dialWithin:
 			p.tryNext(now)
 		}
@@ -158,10 +176,10 @@ func (h *Homecoming) ship(in *handing, now time.Time) {
 	}
 }
 
-func (h *Homecoming) send(s *shipment, p *parcel) {
+func (h *Homecoming) send(c *call, s *shipment, p *parcel) {
 	to := p.folders[0]
 	p.sending, p.sentAt = p.sending+1, h.host.Now()
-	h.ask(to, h.keepRequest(p.slice, p.folders[1:]), func(_ string, err error) {
+	h.ask(to, h.keepRequest(p.slice, c.passTo(p.shard, to, p.folders[1:])), func(_ string, err error) {
 		if p.sending--; err == nil {
 			s.parcels, s.headway = slices.DeleteFunc(s.parcels, func(other *parcel) bool { return other == p }), true
 			if s.halfTook == 0 && 2*len(s.parcels) <= s.shards {

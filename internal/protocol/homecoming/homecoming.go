@@ -1,26 +1,29 @@
 // Package homecoming folds a large return once, in shards, so that no node has to take in every backlog.
 //
 // A *returner* is a depot that was away, and the *parent* is the newest epoch. The keys are cut into *shards*,
-// and each has five *folders*. The *leader* is whichever node owns the ballot for the parent's successor.
+// and each has three *folders*. The *leader* is whichever node owns the ballot for the parent's successor.
 //
 //  1. Each returner *offers* its backlog, and holds back its runs.
 //  2. If the offers are large, the leader *calls*: it names the shards and their folders.
 //  3. Each returner seals a *bundle*, and sends its *slice* for each shard to one of that shard's folders, which passes it to the others.
 //  4. The leader *drafts* a cut: what it holds itself, and the bundles that have been handed in. If nobody stayed, see cut.go.
-//  5. The folders fold. The leader takes what two of each shard agree on, and joins that into a manifest.
-//  6. Package compact proposes its hash. Every node fetches that candidate, and at first only the folders have any of it.
+//  5. The folders fold. The leader joins each shard's first answer into a manifest, and announces that candidate.
+//  6. Every node fetches it, and at first only the folders have any of it.
+//  7. Meanwhile the leader *confirms* each shard, and package compact then proposes the hash.
 //
 // Nothing here bears on safety. The hash is that of an ordinary fold of the same cut, a voter still accepts only a whole
 // snapshot on its own disk, and a bundle is only a copy. When anything fails or takes too long, the returners send runs.
 //
 //	notice.go    what every node is told, and in board.go how that spreads
 //	request.go   what a folder is asked, through package direct
-//	returner.go  step 1, and in worth.go what is large
+//	returner.go  step 1, with weigh.go, and in worth.go what is large
 //	handin.go    step 3, with vouch.go
-//	leader.go    steps 2 and 4, with folders.go and cut.go
+//	leader.go    steps 2 and 4, with ability.go, folders.go and cut.go
 //	folder.go    step 5 at a folder, with fellows.go, and in join.go at the leader
+//	confirm.go   step 7
 //	collect.go   a returner's lost claims, from step 5
 //	delay.go     the wait for an epoch that was under way already
+//	plain.go     steps 5 to 7 alone, for an ordinary epoch whose folds are slow
 //	tuning.go    every timer and size
 //
 // A [Homecoming] is a state machine on the loop of package host. The frames are specified in docs/formats/homecoming.md.
@@ -75,6 +78,15 @@ type Facts struct {
 	Storm bool
 	// Imminent says that a successor has been proposed, and the vote on it is alive. Advancing adds that voters are getting nearer to having it.
 	Imminent, Advancing bool
+	// Spreading says that other nodes have lately got nearer to having a candidate.
+	Spreading bool
+	// Upgraded says that its epoch is in a format which no depot on release 0.4.0 can read.
+	Upgraded bool
+	// Folding is an ordinary value whose hash is not known yet, and FoldLeft how much longer this node's fold of it will take, or zero.
+	Folding  paxos.ValueID
+	FoldLeft time.Duration
+	// BusyPercent is the part of its time that the loop has lately taken.
+	BusyPercent int
 }
 
 // Backlog is a node's own changes that the parent lacks.
@@ -96,14 +108,18 @@ type Folder struct {
 	Current bool
 }
 
+// Team names the depots that fold a shard, and those that fold it later, or are sent what it drops.
+type Team struct{ Folders, Keepers []string }
+
 // Node is the rest of the replica. A method with a context, and every method of [Slices], is called off the loop.
 type Node interface {
 	// Backlog is not known until the node has joined the swarm, and has the parent's manifest and a sound disk.
 	Backlog() (b Backlog, known bool)
 	// Seen bounds what the node holds of the other depots' changes, by the parent's past cuts.
 	Seen() crdt.Progress
-	Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, error)
-	Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards) (bundle.Bundle, error)
+	// Weigh also returns the runs that it has read, which Seal need not read again.
+	Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, []crdt.Span, error)
+	Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards, read ...crdt.Span) (bundle.Bundle, error)
 
 	// Folders lists, by name, the depots that can be dialled and seem to be on the parent. It is empty if the next fold cannot be shared out.
 	Folders() []Folder
@@ -119,7 +135,9 @@ type Node interface {
 	StartJoin(parent epoch.ID, plan epoch.Plan, shards bundle.Shards) (Join, error)
 
 	Slices() Slices
-	OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, folders []string, bundles []bundle.ID) (Shard, error)
+	OpenShard(parent epoch.ID, plan epoch.Plan, keys bundle.Keys, team Team, bundles []bundle.ID) (Shard, error)
+	// ShardFolded says that a shard has begun to serve its ranges, which a fetch that is under way may not know.
+	ShardFolded()
 	// Consulted answers [Homecoming.Consult], off the loop.
 	Consulted(request []byte) []byte
 	// Collected takes an answer of [Shard.Released].
@@ -138,7 +156,7 @@ type Shard interface {
 	Answer(ctx context.Context, question []byte) ([]byte, error)
 	// Folded reports that some answer has needed the fold.
 	Folded() bool
-	// Safe reports that what the fold dropped is on enough disks. It is called on the loop until then, and no answer is given before.
+	// Safe reports that what the fold dropped is on enough disks. It is called on the loop, beside any other call, and takes the next steps toward that.
 	Safe() bool
 	// Released is for collect.go. It gives nothing until the shard has been folded, and is called off the loop, beside any other call.
 	Released(depot string) ([]byte, error)
@@ -150,6 +168,8 @@ type Join interface {
 	// Step returns the next questions, or else the manifest.
 	Step(ctx context.Context) ([]snapshot.Question, *snapshot.Manifest, error)
 	Take(q snapshot.Question, answer []byte)
+	// IsSurvey reports that an answer would be passed on to other shards. It is called on the loop.
+	IsSurvey(q snapshot.Question, answer string) bool
 	Close()
 }
 
@@ -181,6 +201,7 @@ type Homecoming struct {
 	inMajorityAt, aloneAt time.Time
 
 	returner   returner
+	scales     scales
 	handing    *handing // for the last call that it answered
 	collecting collecting
 	folder     folder
@@ -225,6 +246,8 @@ func (h *Homecoming) Tick() {
 	h.tendReturn(now)
 	h.tendHandIn(now)
 	h.tendCollecting(now)
+	h.tellOfAbility(now)
+	h.tellOfSlowFold()
 	h.tendLead(now)
 	h.tellOfDelay(now)
 	h.tendFolds(now)
@@ -240,8 +263,15 @@ func (h *Homecoming) Expected() bool {
 
 // Shares reports whether a value is being folded in shards, so that no node need fold all of it.
 func (h *Homecoming) Shares(value paxos.ValueID) bool {
-	c := h.board.living(h.host.Now())
-	return c != nil && c.draft != nil && c.draft.value == value
+	return h.Led() && h.isInShards(value)
+}
+
+// Announced is the candidate that a value's shards have been joined into, or else zero. It may yet be withdrawn.
+func (h *Homecoming) Announced(value paxos.ValueID) epoch.ID {
+	if !h.isInShards(value) {
+		return epoch.ID{}
+	}
+	return h.Joining()
 }
 
 // Step is [api.Status.Homecoming].
@@ -283,7 +313,7 @@ func (h *Homecoming) track(value paxos.ValueID, closeIt func()) *resource {
 func (h *Homecoming) closeUnused() {
 	kept := h.open[:0]
 	for _, r := range h.open {
-		needed := h.Shares(r.value) || h.facts.Imminent
+		needed := h.isInShards(r.value) || h.facts.Imminent
 		if r.parent != h.facts.Parent {
 			needed = !h.facts.OnParent
 		}

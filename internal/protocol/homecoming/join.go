@@ -1,6 +1,7 @@
 package homecoming
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +21,14 @@ import (
 type joining struct {
 	*resource
 	call  *call
+	plan  epoch.Plan
+	rows  int // that were offered
 	began time.Time
-	// headwayAt is when a question was last settled, or a step taken.
+	// Half of the shards had answered halfTook after openedAt. It is zero until then.
+	openedAt time.Time
+	halfTook time.Duration
+	answered int
+	// headwayAt is when an open question was last answered, or a step taken.
 	headwayAt time.Time
 	stepBegan time.Time
 	join      Join
@@ -32,43 +39,53 @@ type joining struct {
 
 	manifest *snapshot.Manifest
 	id       epoch.ID
+
+	// These are for confirm.go.
+	presumes    bool
+	unconfirmed []*inquiry
 }
 
 // team is one shard's folders.
 type team struct {
 	able, failed []direct.Depot
+	keepers      []direct.Depot // that have yet to be recruited
 	lastError    error
+	silent       []direct.Depot // those of the failed that could not be reached
+	answeredIn   *joining
 }
 
 // inquiry is one question, and what has come of it.
 type inquiry struct {
 	snapshot.Question
-	asked   []direct.Depot
-	askedAt time.Time
-	awaited int
-	answers []answer
-	result  *answer
+	asked                 []direct.Depot
+	askedAt               time.Time
+	awaited, awaitedDisks int
+	answers               []*answer // at most one of each folder
+	result                *answer
+	taken                 string // by the join
 }
 
 type answer struct {
-	from direct.Depot
-	body string
+	from   direct.Depot
+	body   string
+	isSafe bool // the folder has since heard of enough disks
 }
 
 func (h *Homecoming) startJoin(g *gathering, value paxos.ValueID, plan epoch.Plan) {
-	join, err := h.node.StartJoin(h.facts.Parent, plan, g.call.shards)
-	if err != nil {
-		h.fail(g.call, err)
+	j := &joining{call: g.call, plan: plan, rows: h.board.offers(h.host.Now()).rows, began: g.began, spares: g.spares, presumes: g.call.isEarly()}
+	for shard := range g.call.shards.Count() {
+		j.teams = append(j.teams, team{able: g.call.inTurn(shard, 0)[:len(g.call.foldersOf(shard))], keepers: g.call.keepersOf(shard), lastError: errors.New("their answers differ")})
+	}
+	h.openJoin(j, value)
+}
+
+func (h *Homecoming) openJoin(j *joining, value paxos.ValueID) {
+	var err error
+	if j.join, err = h.node.StartJoin(h.facts.Parent, j.plan, j.call.shards); err != nil {
+		h.fail(j.call, err)
 		return
 	}
-	j := &joining{resource: h.track(value, join.Close), call: g.call, began: g.began, headwayAt: h.host.Now(), join: join, spares: g.spares}
-	for shard := range g.call.shards.Count() {
-		t := team{lastError: errors.New("their answers differ")}
-		for _, i := range g.call.foldersOf(shard) {
-			t.able = append(t.able, g.call.folders[i])
-		}
-		j.teams = append(j.teams, t)
-	}
+	j.resource, j.openedAt, j.headwayAt = h.track(value, j.join.Close), h.host.Now(), h.host.Now()
 	h.leader.join = j
 }
 
@@ -82,18 +99,16 @@ func (h *Homecoming) tendJoin(j *joining, now time.Time) {
 		}
 		return
 	}
-	settled := true
-	for _, q := range j.inquiries {
-		if q.result != nil {
-			continue
-		}
-		settled = false
-		if !h.pursue(j, q, now) {
+	if h.confirm(j, now); h.leader.join != j {
+		return
+	}
+	for _, q := range slices.Concat(j.inquiries, j.unconfirmed) {
+		if !j.isSettled(q) && !h.pursue(j, q, now) {
 			h.fail(j.call, fmt.Errorf("too few folders of shard %d agree: %w", q.Shard, j.teams[q.Shard].lastError))
 			return
 		}
 	}
-	if settled {
+	if j.manifest == nil && !slices.ContainsFunc(j.inquiries, func(q *inquiry) bool { return q.result == nil && !j.mayPresume(q) }) {
 		h.step(j)
 	}
 }
@@ -103,8 +118,10 @@ func (h *Homecoming) step(j *joining) {
 	var taken []inquiry
 	began, bytes := h.host.Now(), 0
 	for _, q := range j.inquiries {
-		taken = append(taken, inquiry{Question: q.Question, result: q.result})
-		bytes += len(q.result.body)
+		if q.taken = cmp.Or(q.result, q.answers[0]).body; j.call.isEarly() && q.Compare {
+			j.unconfirmed = append(j.unconfirmed, q)
+		}
+		taken, bytes = append(taken, inquiry{Question: q.Question, taken: q.taken}), bytes+len(q.taken)
 	}
 	j.busy, j.stepBegan, j.inquiries = true, began, nil
 	var questions []snapshot.Question
@@ -113,7 +130,7 @@ func (h *Homecoming) step(j *joining) {
 	var err error
 	h.host.GoUrgently(func(ctx context.Context) {
 		for _, q := range taken {
-			j.join.Take(q.Question, []byte(q.result.body))
+			j.join.Take(q.Question, []byte(q.taken))
 		}
 		if questions, manifest, err = j.join.Step(ctx); manifest != nil {
 			id = manifest.ID()
@@ -125,7 +142,7 @@ func (h *Homecoming) step(j *joining) {
 		case err != nil:
 			h.fail(j.call, err)
 		case manifest != nil:
-			j.manifest, j.id = manifest, id
+			j.manifest, j.id, j.headwayAt = manifest, id, h.host.Now()
 			h.pulse(j.call, h.host.Now())
 			h.cfg.Log.Info("joined a homecoming's shards", "epoch", id, "took", h.since(j.began), "bytes_taken", bytes, "last_step", h.since(began))
 		default:
@@ -143,23 +160,48 @@ func (h *Homecoming) step(j *joining) {
 func (h *Homecoming) pursue(j *joining, q *inquiry, now time.Time) bool {
 	t := &j.teams[q.Shard]
 	for {
-		hopeless := q.mostAlike()+q.awaited < q.needs()
+		hopeless := q.mostAlike()+q.awaited < q.needs() || q.result != nil && q.awaited+q.awaitedDisks == 0
 		i := slices.IndexFunc(t.able, func(d direct.Depot) bool { return !slices.Contains(q.asked, d) })
 		switch {
 		case i >= 0 && (hopeless || q.Compare || now.Sub(q.askedAt) > hedgeAfter):
 			h.inquire(j, q, t.able[i], now)
-		case !hopeless:
+		case !hopeless && !j.isLate(t, q, now) && !j.lacksDisks(t, q):
 			return true
 		case !j.recruit(t):
-			return false
+			return !hopeless || j.recall(t, q, now)
 		}
+	}
+}
+
+// lacksDisks reports that a keeper should fold too. To send it the slices takes a third of the bytes that what they drop would.
+func (j *joining) lacksDisks(t *team, q *inquiry) bool {
+	return q.Compare && !j.call.plain && len(t.keepers) > 0 && len(t.able) < disks
+}
+
+// isLate reports that a shard's folders are far slower than the others', so that a spare may overtake them.
+// Once two agree only a keeper can help, since the folders look to no other for the disks.
+func (j *joining) isLate(t *team, q *inquiry, now time.Time) bool {
+	return q.Compare && (q.result == nil || len(t.keepers) > 0) && j.halfTook > 0 && now.Sub(q.askedAt) > max(lateBy*j.halfTook, hedgeAfter)
+}
+
+// noteAnswered times the shards' first answers.
+func (j *joining) noteAnswered(t *team, now time.Time) {
+	if t.answeredIn == j {
+		return
+	}
+	if t.answeredIn, j.answered = j, j.answered+1; j.halfTook == 0 && 2*j.answered >= len(j.teams) {
+		j.halfTook = now.Sub(j.openedAt)
 	}
 }
 
 // recruit gives a shard one more folder, which will borrow the slices.
 func (j *joining) recruit(t *team) bool {
+	if len(t.keepers) > 0 {
+		t.able, t.keepers = append(t.able, t.keepers[0]), t.keepers[1:]
+		return true
+	}
 	i := slices.IndexFunc(j.spares, func(d direct.Depot) bool { return !slices.Contains(t.able, d) && !slices.Contains(t.failed, d) })
-	if i < 0 || len(t.able)+len(t.failed) >= foldersPerShard+maxSpares {
+	if i < 0 || len(t.able)+len(t.failed) >= teamSize+maxSpares {
 		return false
 	}
 	spare := j.spares[i]
@@ -168,26 +210,45 @@ func (j *joining) recruit(t *team) bool {
 }
 
 func (h *Homecoming) inquire(j *joining, q *inquiry, folder direct.Depot, now time.Time) {
-	t := &j.teams[q.Shard]
+	t, what := &j.teams[q.Shard], byte(askQuestion)
+	if j.call.isEarly() {
+		what = askEarly
+	}
 	q.asked, q.askedAt = append(q.asked, folder), now
 	q.awaited++
-	h.ask(folder, h.questionRequest(j.value, q.Shard, q.Body), func(body string, err error) {
-		q.awaited--
-		if h.leader.join != j {
+	h.ask(folder, h.questionRequest(what, j.value, q.Shard, q.Body), func(body string, err error) {
+		if q.awaited--; err != nil {
+			h.dropOut(j, q, folder, err)
+		}
+		if err != nil || h.leader.join != j {
 			return
 		}
-		if err != nil {
-			h.cfg.Log.Info("a folder has dropped out of a homecoming", "peer", folder.Name, "shard", q.Shard, "error", err)
-			t.dismiss(folder, err)
-			return
-		}
-		q.answers = append(q.answers, answer{folder, body})
-		if q.result == nil && q.alike(body) >= q.needs() {
-			q.result, j.headwayAt = &answer{folder, body}, h.host.Now()
+		a := &answer{from: folder, body: body}
+		q.answers = append(slices.DeleteFunc(q.answers, func(earlier *answer) bool { return earlier.from == folder }), a)
+		if j.noteAnswered(t, h.host.Now()); q.result == nil {
+			j.headwayAt = h.host.Now()
 			t.prefer(q.answers)
 		}
-		h.dismissOdd(t, q)
+		if q.result == nil && q.alike(body) >= q.needs() {
+			q.result = a
+		}
+		if h.dismissOdd(t, q); j.call.isEarly() && j.isReport(q, body) && !j.isSettled(q) {
+			h.askForDisks(j, q, a)
+		}
 	})
+}
+
+func (h *Homecoming) dropOut(j *joining, q *inquiry, folder direct.Depot, err error) {
+	if h.leader.join != j {
+		return
+	}
+	t := &j.teams[q.Shard]
+	h.cfg.Log.Info("a folder has dropped out of a homecoming", "peer", folder.Name, "shard", q.Shard, "error", err)
+	if errors.Is(err, direct.ErrUnreachable) && slices.Contains(t.able, folder) {
+		t.silent = append(t.silent, folder)
+	}
+	t.dismiss(folder, err)
+	q.asked = slices.DeleteFunc(q.asked, func(d direct.Depot) bool { return d == folder })
 }
 
 // dismissOdd drops the folders that two others contradict. Folds are deterministic, so their machines are faulty.
@@ -222,7 +283,7 @@ func (t *team) dismiss(folder direct.Depot, why error) {
 }
 
 // prefer puts those that have answered first, so that the next question does not wait for the slowest fold.
-func (t *team) prefer(answers []answer) {
+func (t *team) prefer(answers []*answer) {
 	for _, a := range slices.Backward(answers) {
 		if i := slices.Index(t.able, a.from); i > 0 {
 			t.able = slices.Insert(slices.Delete(t.able, i, i+1), 0, a.from)

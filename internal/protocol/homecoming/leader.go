@@ -19,6 +19,9 @@ type leader struct {
 	gathering *gathering
 	join      *joining
 	pulsedAt  time.Time
+	// These are for plain.go.
+	sharedOut paxos.ValueID
+	countedAt time.Time
 }
 
 // gathering is one ballot's wait for offers, and then for bundles.
@@ -108,22 +111,25 @@ func (h *Homecoming) call(g *gathering, now time.Time) bool {
 	if len(able) < corroboration {
 		return false
 	}
-	c := &call{id: callID{1, h.self()}, shards: h.divide(offers, len(able)), general: general}
+	c := &call{id: h.nextCallID(), general: general}
 	if !general {
 		c.tail = h.node.Clock().Beyond(h.node.Manifest().Cut)
 	}
-	if last := h.board.highest; last != nil {
-		c.id.attempt += last.id.attempt
-	}
-	named := min(len(able), c.shards.Count()*foldersPerShard)
-	c.folders = able[:named]
-	g.call, g.calledAt, g.in, g.spares = c, now, 0, append(able[named:len(able):len(able)], c.folders...)
+	g.call, g.calledAt, g.in, g.spares = c, now, 0, h.staff(c, offers, able)
 	h.post(c)
 	h.pulse(c, now)
 	h.stats.Calls++
 	h.cfg.Log.Info("calling a homecoming", "epoch", h.facts.Parent, "offers", len(offers.standing), "rows", offers.rows,
-		"shards", c.shards.Count(), "folders", named, "general", general)
+		"shards", c.shards.Count(), "folders", len(c.folders), "general", general)
 	return true
+}
+
+func (h *Homecoming) nextCallID() callID {
+	id := callID{1, h.self()}
+	if last := h.board.highest; last != nil {
+		id.attempt += last.id.attempt
+	}
+	return id
 }
 
 // Drafted has the folders start on the value that was made of [Homecoming.Gather]'s cut.
@@ -136,10 +142,10 @@ func (h *Homecoming) Drafted(value paxos.ValueID, plan epoch.Plan) {
 	h.startJoin(g, value, plan)
 }
 
-// Joined returns the manifest that this node has made of a value's shards, or else whether it is still at work on that.
+// Joined returns the manifest that this node has made of a value's shards, and whether it is still at work on making or confirming that.
 func (h *Homecoming) Joined(value paxos.ValueID) (id epoch.ID, working bool) {
 	if j := h.leader.join; j != nil && j.value == value {
-		return j.id, j.manifest == nil
+		return j.id, !j.isConfirmed()
 	}
 	return epoch.ID{}, false
 }
@@ -158,13 +164,13 @@ func (h *Homecoming) tendLead(now time.Time) {
 	case g != nil && now.Sub(g.askedAt) < pulseEvery:
 		leads = g.call
 	case j == nil:
-	case !h.Shares(j.value):
+	case !h.isInShards(j.value):
 		h.leader.join = nil
-	case j.manifest == nil && (now.Sub(j.began) > longestCall || now.Sub(j.headwayAt) > leastHold+2*h.asRuns(h.board.offers(now).rows)):
+	case !j.isConfirmed() && (now.Sub(j.began) > longestCall || now.Sub(j.headwayAt) > leastHold+2*h.asRuns(j.rows)):
 		h.fail(j.call, errors.New("the folds took too long"))
-	case j.manifest == nil && h.board.offers(now).rows == 0:
+	case j.manifest == nil && !j.call.plain && h.board.offers(now).rows == 0:
 		h.fail(j.call, errors.New("the returning depots have stopped waiting"))
-	case j.manifest == nil:
+	case !j.isConfirmed():
 		if h.tendJoin(j, now); h.leader.join == j {
 			leads = j.call
 		}
@@ -186,7 +192,10 @@ func (h *Homecoming) pulse(c *call, now time.Time) {
 }
 
 func (h *Homecoming) fail(c *call, why error) {
-	h.leader = leader{}
-	h.post(&pulse{call: c.id, failed: true})
+	h.leader = leader{sharedOut: h.leader.sharedOut}
+	if h.post(&pulse{call: c.id, failed: true}); c.plain {
+		h.cfg.Log.Info("the fold cannot be shared out; the whole folds go on", "epoch", h.facts.Parent, "error", why)
+		return
+	}
 	h.cfg.Log.Warn("giving up a homecoming; the returning depots will send runs", "epoch", h.facts.Parent, "error", why)
 }

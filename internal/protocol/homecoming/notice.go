@@ -17,6 +17,9 @@ import (
 
 const frameVersion = 1
 
+// maxListed bounds a call's depots.
+const maxListed = maxShards * teamSize
+
 type kind uint8
 
 const (
@@ -25,6 +28,7 @@ const (
 	kindHanded
 	kindDraft
 	kindPulse
+	kindAbility
 )
 
 // notice is one thing that a node tells the swarm. It replaces the author's earlier one of its kind.
@@ -68,6 +72,15 @@ type call struct {
 	folders []direct.Depot // see [call.foldersOf]
 	general bool           // see cut.go
 	tail    clock.Vector   // what the leader holds beyond the parent's cut, unless the call is general
+	teams   [][]int        // by shard, as positions among the folders; nil unless the call is early
+	plain   bool           // see plain.go
+}
+
+// ability is what a depot on the parent has to fold with.
+type ability struct {
+	depot                                 string
+	cores, uplinkBytesPerSec, busyPercent int
+	slowAt                                paxos.ValueID // whose whole fold is slow there, or zero
 }
 
 // handed names the bundles of one depot's that enough folders of every shard have. Each new one shows that the depot is getting on.
@@ -97,11 +110,12 @@ type pulse struct {
 	joined epoch.ID // the candidate, once there is one
 }
 
-func (*offer) kind() kind  { return kindOffer }
-func (*call) kind() kind   { return kindCall }
-func (*handed) kind() kind { return kindHanded }
-func (*draft) kind() kind  { return kindDraft }
-func (*pulse) kind() kind  { return kindPulse }
+func (*offer) kind() kind   { return kindOffer }
+func (*call) kind() kind    { return kindCall }
+func (*handed) kind() kind  { return kindHanded }
+func (*draft) kind() kind   { return kindDraft }
+func (*pulse) kind() kind   { return kindPulse }
+func (*ability) kind() kind { return kindAbility }
 
 func (a callID) append(b []byte) []byte {
 	return wire.AppendUint64(wire.AppendUvarint(b, a.attempt), a.leader)
@@ -113,7 +127,19 @@ func (o *offer) append(b []byte) []byte {
 }
 
 func (c *call) append(b []byte) []byte {
-	return c.tail.Append(wire.AppendBool(appendDepots(wire.AppendStrings(c.id.append(b), c.shards), c.folders), c.general))
+	b = c.tail.Append(wire.AppendBool(appendDepots(wire.AppendStrings(c.id.append(b), c.shards), c.folders), c.general))
+	for _, position := range slices.Concat(c.teams...) {
+		b = wire.AppendUvarint(b, uint64(position))
+	}
+	if c.isEarly() {
+		b = wire.AppendBool(b, c.plain)
+	}
+	return b
+}
+
+func (a *ability) append(b []byte) []byte {
+	b = wire.AppendUvarint(wire.AppendString(b, a.depot), uint64(a.cores))
+	return append(wire.AppendUvarint(wire.AppendUvarint(b, uint64(a.uplinkBytesPerSec)), uint64(a.busyPercent)), a.slowAt[:]...)
 }
 
 func appendDepots(b []byte, depots []direct.Depot) []byte {
@@ -165,10 +191,23 @@ func (p *pulse) append(b []byte) []byte {
 func readCallID(r *wire.Reader) callID { return callID{r.Uvarint(), r.Uint64()} }
 
 func readCall(r *wire.Reader) *call {
-	c := &call{readCallID(r), r.Texts(), readDepots(r, maxShards*foldersPerShard), r.Bool(), clock.ReadVector(r)}
+	c := &call{readCallID(r), r.Texts(), readDepots(r, maxListed), r.Bool(), clock.ReadVector(r), nil, false}
 	if len(c.folders) < corroboration || len(c.shards) >= maxShards || !slices.IsSorted(c.shards) {
 		r.Fail()
 	}
+	if r.Len() > 0 {
+		c.teams = make([][]int, c.shards.Count())
+	}
+	for shard := range c.teams {
+		for range min(teamSize, len(c.folders)) {
+			position := int(min(r.Uvarint(), maxListed))
+			if position >= len(c.folders) || slices.Contains(c.teams[shard], position) {
+				r.Fail()
+			}
+			c.teams[shard] = append(c.teams[shard], position)
+		}
+	}
+	c.plain = c.isEarly() && r.Bool()
 	return c
 }
 
@@ -185,6 +224,8 @@ func readContent(k kind, body string) (c content, err error) {
 		c = &draft{readCallID(r), paxos.ReadValueID(r), readBundles(r)}
 	case kindPulse:
 		c = &pulse{readCallID(r), r.Bool(), epoch.ReadID(r)}
+	case kindAbility:
+		c = &ability{r.Text(), int(min(max(r.Uvarint(), 1), maxCores)), int(min(r.Uvarint(), math.MaxInt32)), int(min(r.Uvarint(), 100)), paxos.ReadValueID(r)}
 	default:
 		r.Fail()
 	}

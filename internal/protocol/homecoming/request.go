@@ -18,6 +18,9 @@ const (
 	askQuestion            // the leader's, about a shard
 	askConsult             // one folder's, of another
 	askReleased            // a returner's, for its lost claims
+	askEarly               // a question whose answer need not wait for [Shard.Safe]
+	askDisks               // whose answer is empty, and waits for a fold and for that
+	askPost                // a frame of notices, from a returner whose neighbours are silent
 )
 
 // An answer's first byte. A refusal goes on to say why.
@@ -43,8 +46,12 @@ func (h *Homecoming) lendRequest(keys bundle.Keys, bundles []bundle.ID) []byte {
 	return appendBundles(b, bundles)
 }
 
-func (h *Homecoming) questionRequest(value paxos.ValueID, shard int, question []byte) []byte {
-	return append(wire.AppendUvarint(append(h.facts.Parent.Append([]byte{askQuestion}), value[:]...), uint64(shard)), question...)
+func (h *Homecoming) questionRequest(what byte, value paxos.ValueID, shard int, question []byte) []byte {
+	return append(wire.AppendUvarint(append(h.facts.Parent.Append([]byte{what}), value[:]...), uint64(shard)), question...)
+}
+
+func (h *Homecoming) postRequest(n *notice) []byte {
+	return append(h.facts.Parent.Append([]byte{askPost}), n.append(startFrame(h.facts.Parent))...)
 }
 
 func (h *Homecoming) consultRequest(request []byte) []byte {
@@ -78,21 +85,24 @@ func (h *Homecoming) serve(request string, send func([]byte)) {
 	var act func()
 	switch what {
 	case askKeep:
-		passTo, slice := readDepots(r, foldersPerShard-1), r.Fixed(r.Len())
+		passTo, slice := readDepots(r, teamSize-1), r.Fixed(r.Len())
 		act = func() { h.keepAndPassOn(slice, passTo, done) }
 	case askLend:
 		keys := bundle.Keys{From: r.Text(), To: r.Text()}
 		bundles := readBundles(r)
 		act = func() { h.lend(keys, bundles, done) }
-	case askQuestion:
+	case askQuestion, askEarly, askDisks:
 		value, shard, body := paxos.ReadValueID(r), int(min(r.Uvarint(), maxShards)), r.Fixed(r.Len())
-		act = func() { h.question(value, shard, body, done) }
+		act = func() { h.question(value, shard, question{what, body, done}) }
 	case askConsult:
 		body := r.Fixed(r.Len())
 		act = func() { h.consulted(body, done) }
 	case askReleased:
 		value, shard, depot := paxos.ReadValueID(r), int(min(r.Uvarint(), maxShards)), r.Text()
 		act = func() { h.handOut(value, shard, depot, done) }
+	case askPost:
+		frame := r.Fixed(r.Len())
+		act = func() { done(nil, h.takeFrame(new(neighbour), []byte(frame))) }
 	default:
 		r.Fail()
 	}

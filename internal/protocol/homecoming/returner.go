@@ -1,12 +1,10 @@
 package homecoming
 
 import (
-	"context"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
-	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 )
 
 // stage is how far a returner has got, with one parent.
@@ -84,12 +82,7 @@ func (h *Homecoming) Lingers() bool {
 }
 
 // Candidate is what the shards of a living homecoming have been joined into, or else zero.
-func (h *Homecoming) Candidate() epoch.ID {
-	if c := h.board.living(h.host.Now()); c != nil {
-		return c.joined
-	}
-	return epoch.ID{}
-}
+func (h *Homecoming) Candidate() epoch.ID { return h.board.living(h.host.Now()).candidate() }
 
 // VoteStalled reports that there is such a candidate, and that its leader has missed a pulse. It stops those when no voter is getting any nearer to accepting.
 func (h *Homecoming) VoteStalled() bool {
@@ -105,7 +98,9 @@ func (h *Homecoming) tendReturn(now time.Time) {
 			*r = returner{turn: r.turn}
 		}
 	}
-	r.longAway = r.longAway || longAway
+	if r.longAway = r.longAway || longAway; r.stage != holding {
+		h.scales.runs = nil
+	}
 	switch {
 	case h.cfg.Off:
 	case r.stage == holding:
@@ -116,8 +111,10 @@ func (h *Homecoming) tendReturn(now time.Time) {
 			h.post(new(r.offer))
 		}
 	case !h.facts.Away:
-		*r = returner{turn: r.turn}
-	case r.stage == unweighed && h.facts.Back && len(h.neighbours) > 0:
+		*r, h.scales.changes = returner{turn: r.turn}, 0
+	case r.stage == unweighed && !h.facts.Back:
+		h.weighAhead(now)
+	case r.stage == unweighed && len(h.neighbours) > 0:
 		h.weigh(now)
 	case r.stage == modest && h.mayJoin(now):
 		h.makeOffer(now)
@@ -133,42 +130,6 @@ func (h *Homecoming) mayBegin(rows int, b Backlog) bool {
 func (h *Homecoming) mayJoin(now time.Time) bool {
 	c := h.board.living(now)
 	return h.Due() && (c == nil || c.draft == nil)
-}
-
-func (h *Homecoming) weigh(now time.Time) {
-	r := &h.returner
-	b, known := h.node.Backlog()
-	if !known || b.Changes == 0 || !h.mayBegin(b.Changes*mostRowsPerChange, b) && !h.mayJoin(now) || h.node.Hubs() < corroboration {
-		return
-	}
-	r.stage, r.offer, r.offeredAt, r.brought = weighing, offer{depot: h.cfg.Name}, now, nil
-	var held clock.Vector
-	if !h.facts.OnParent || !h.Led() {
-		held = h.node.Clock()
-	}
-	turn := r.turn
-	var weighed bundle.Offer
-	var err error
-	h.host.GoUrgently(func(ctx context.Context) { weighed, err = h.node.Weigh(ctx, b.Shared) }, func() {
-		now := h.host.Now()
-		switch {
-		case r.turn != turn:
-		case err != nil:
-			h.giveUp("its backlog cannot be read", err)
-		default:
-			announced := r.offer.weighing
-			weighed.Rows = max(weighed.Rows, 1)
-			r.stage, r.offer = modest, offer{depot: h.cfg.Name, worth: h.worthOf(weighed.Rows, b), Offer: weighed}
-			if h.isLarge(weighed.Rows, b) || !h.facts.OnParent {
-				r.brought = held
-			}
-			if h.mayBegin(weighed.Rows, b) || h.mayJoin(now) {
-				h.makeOffer(now)
-			} else if announced {
-				h.post(&offer{depot: h.cfg.Name})
-			}
-		}
-	})
 }
 
 func (h *Homecoming) makeOffer(now time.Time) {

@@ -2,7 +2,7 @@ package homecoming
 
 import "time"
 
-// None of these affects safety. Journals 216 and 250 explain them.
+// None of these affects safety. Journals 216, 250 and 840 explain them.
 const (
 	// shardRows is the default of [Options].
 	shardRows = 1_000_000
@@ -11,9 +11,17 @@ const (
 	// An offer has no sample, if those before it have sampleKeys between them.
 	sampleKeys = 1600
 
-	maxShards = 100
-	// foldersPerShard has one to spare, beyond the four disks that must have what a fold drops.
-	foldersPerShard = 5
+	// Release 0.4.0 reads a call of at most maxOldShards.
+	maxShards, maxOldShards = 250, 100
+	// A shard's team has one to spare, beyond the four disks that must have what a fold drops. So have those of it that fold, beyond the two that must agree.
+	// In a call that is not early, they all fold.
+	teamSize, disks, foldersPerTeam = 5, 4, 3
+	// In a call with under fewFolders, the loss of three could be that of a shard's.
+	fewFolders = 3 * teamSize
+	// A weak depot counts as weakWeight of a core, and none as over maxCores. One whose loop takes up to idlePercent of its time is not weak for that.
+	weakWeight, maxCores, idlePercent = 1.0 / 16, 64, 25
+	// A shard gets another folder if it has taken lateBy times as long as it took half of them to answer.
+	lateBy = 3
 	// corroboration is how many folders must hold a slice, and how many must give the same answer.
 	corroboration = 2
 	// maxSpares is how many more folders a shard may be given, when too few are left.
@@ -28,6 +36,8 @@ const (
 	offerLife, offerEvery = 45 * time.Second, 30 * time.Second
 	// A depot has been away once it has heard no majority for leastOutage.
 	leastOutage = 45 * time.Second
+	// weighAheadEvery is how often a depot that is cut off looks at the size of its backlog.
+	weighAheadEvery = 2 * time.Second
 	// A returner that has been weighing its backlog for slowWeighing says so.
 	slowWeighing = 250 * time.Millisecond
 	// A ballot does without a homecoming when no offer has come for offersSettle and none is being weighed, or after offersWithin.
@@ -62,6 +72,9 @@ const (
 	longestSealing = time.Minute
 	// dialWithin is how long it waits for a link to a folder, before it dials the shard's others too.
 	dialWithin = 2 * time.Second
+
+	// An ordinary fold is shared out if one voter in slowOneIn needs slowFold more for it. Its owner counts them every countSlowEvery. See journal 843.
+	slowFold, slowOneIn, countSlowEvery = 45 * time.Second, 3, time.Second
 
 	// inputsWithin is how long a folder waits for the draft, and for the changes that it names.
 	inputsWithin = 10 * time.Second

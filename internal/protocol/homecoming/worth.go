@@ -29,6 +29,11 @@ func (h *Homecoming) worthOf(rows int, b Backlog) int {
 	return int(min((int64(rows)*enough+int64(least)-1)/int64(least), int64(most)))
 }
 
+// CouldBeCalledBy reports whether the return of so many depots might make a homecoming due.
+func (h *Homecoming) CouldBeCalledBy(depots int) bool {
+	return !h.cfg.Off && (depots >= leastReturners || depots > 0 && h.cfg.LeastRows > 0)
+}
+
 // rowsIn is the opposite of [Homecoming.asRuns].
 func (h *Homecoming) rowsIn(d time.Duration) int {
 	return int(d.Seconds() * h.uplink.BytesPerSec() / runBytesPerRow)

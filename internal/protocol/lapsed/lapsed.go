@@ -74,6 +74,8 @@ type Node interface {
 	Epoch() (epoch.ID, *snapshot.Manifest)
 	// Proposed reports that a ballot has named a candidate.
 	Proposed(epoch.ID) bool
+	// OthersFold reports that some other node has lately said that the ballot waits for its work.
+	OthersFold() bool
 	// InMajority reports that a depot which is out of touch is more likely to be away than this one.
 	InMajority() bool
 	// Add puts values in a depot's list, durably. It is called off the loop.

@@ -247,6 +247,20 @@ func TestAValueStaysUntilItsTimeToLiveHasSurelyRunOut(t *testing.T) {
 	}
 }
 
+func TestAnAbsentSitesValueStaysForAWeekAfterFortyDays(t *testing.T) {
+	for _, isAwaited := range []bool{false, true} {
+		s := newSwarm(t, 1, 0)
+		spool := s.depots[0].Begin(candidate.Number, false)
+		if err := spool.End(candidate, spool.Keep("depot-0", "hold/depot-0", crdt.Lapsed{Doc: []byte(`{}`), Awaited: isAwaited})); err != nil {
+			t.Fatal(err)
+		}
+		s.commit()
+		if s.Run(time.Second); s.keep < DefaultKeepFor || s.keep >= 40*24*time.Hour+DefaultKeepFor != isAwaited {
+			t.Errorf("awaited: %v. It is kept for %v", isAwaited, s.keep)
+		}
+	}
+}
+
 func TestEqualIncrementsOfDifferentChangesAreBothListed(t *testing.T) {
 	l := crdt.Lapsed{Doc: []byte(`{"n":1}`), Change: clock.Dot{Writer: 1, Seq: 1}, Counters: []crdt.Path{"\x00n"}}
 	first := ValueOf("k", l, true)

@@ -27,7 +27,7 @@ const (
 type duty struct {
 	id    ID
 	index *index // nil until it has been read
-	// folders are those of its shard, if this node is one. They are custodians whatever their ranks.
+	// folders are the team of its shard, if this node has folded that. They are custodians whatever their ranks.
 	folders []string
 	// committed is when the node found that, and tended when it last went through the owners.
 	committed, tended time.Time
@@ -176,7 +176,7 @@ func (k *Keeper) add(d *duty, owner string) {
 func (k *Keeper) List(owner string, values []segment.Value) error {
 	for i := range values {
 		// The write was made before now, so when that much time has passed its ttl has surely run out.
-		values[i].Keep = max(k.opts.KeepFor, DetailsOf(&values[i]).TTL)
+		values[i].Keep = max(k.opts.KeepFor+min(values[i].Keep, awaitedFor), DetailsOf(&values[i]).TTL)
 	}
 	return k.node.Add(owner, values)
 }

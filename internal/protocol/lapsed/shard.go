@@ -3,6 +3,7 @@ package lapsed
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -58,17 +59,18 @@ func (k *Keeper) BeginShard() *Spool {
 	return &Spool{folder: k.folder, self: k.name, whole: true, buffers: map[string]*buffer{}, beaten: map[string]*beatenBlock{}}
 }
 
-// ShardFolded is told that a shard's spool has ended, and who else folds it. It returns a test
+// ShardFolded is told that a shard's spool has ended, who folds it, and who else will fold it later. It returns a test
 // of whether the node may bear witness to the shard. Each call of that takes the next steps.
-func (k *Keeper) ShardFolded(s *Spool, id ID, folders []string, took time.Duration) (isSafe func() bool) {
+func (k *Keeper) ShardFolded(s *Spool, id ID, folders, keepers []string, took time.Duration) (isSafe func() bool) {
 	k.stats.Spooled += uint64(s.size)
 	delete(k.duties, id) // it may be about an earlier spool
-	w := &witness{id: id, ended: k.host.Now(), took: took}
+	w := &witness{id: id, ended: k.host.Now(), took: took, folders: folders, awaitsKeepers: len(keepers) > 0}
+	team := slices.Concat(folders, keepers) // the last are the first to be sent it
 	return func() bool {
 		if s.file == nil {
 			return true
 		}
-		k.dutyOf(id).folders = folders
+		k.dutyOf(id).folders = team
 		return k.isOnEnoughDisks(w)
 	}
 }

@@ -30,7 +30,7 @@ func TestAShardsBeatenValuesStayOnFourDisksUntilTheyAreListed(t *testing.T) {
 			if err := spool.End(id, nil); err != nil {
 				t.Fatal(err)
 			}
-			isSafe = append(isSafe, d.ShardFolded(spool, id, names, foldTime))
+			isSafe = append(isSafe, d.ShardFolded(spool, id, names, nil, foldTime))
 		}
 		disks := func() int {
 			return len(slices.DeleteFunc(slices.Clone(s.depots), func(d *depot) bool { return d.folder.of(id)&hasWhole == 0 }))

@@ -127,6 +127,9 @@ func (s *Spool) write(b []byte) error {
 	return err
 }
 
+// IsEmpty reports that it has been given nothing.
+func (s *Spool) IsEmpty() bool { return s.file == nil && len(s.buffers) == 0 && len(s.beaten) == 0 }
+
 // End makes the spool durable as that of a candidate, or deletes it if the fold has failed. It returns the first error.
 func (s *Spool) End(id ID, foldErr error) error {
 	err := foldErr

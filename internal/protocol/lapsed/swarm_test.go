@@ -122,6 +122,7 @@ func (d *depot) Epoch() (epoch.ID, *snapshot.Manifest) {
 }
 
 func (d *depot) Proposed(id epoch.ID) bool { return d.proposed == id }
+func (d *depot) OthersFold() bool          { return true }
 func (d *depot) InMajority() bool          { return !d.away }
 
 func (d *depot) Kept(owner string) bool {

@@ -33,7 +33,10 @@ type Details struct {
 // These start the texts that are no counter's pointer, and retraction is the field of a value that [crdt.Lapsed.Retracts].
 const beatenMark, countsMark, pooledMark, incarnationMark, retraction = "!", "+", "&", "@", "-"
 
-// ValueOf is how a list has it, but for how long it is kept.
+// awaitedFor is how much longer a value stays listed if it may be an absent site's. An epitaph lasts as long.
+const awaitedFor = 1024 * time.Hour
+
+// ValueOf is how a list has it, but that [Keeper.List] adds to how long it is kept.
 func ValueOf(key string, l crdt.Lapsed, final bool) segment.Value {
 	v := segment.Value{Key: key, Value: string(l.Doc), Change: l.Change, Time: l.Time}
 	b := wire.AppendVarint(wire.AppendVarint(wire.AppendBool(nil, final), l.TTL), l.Deadline-l.Time-l.TTL)
@@ -55,6 +58,9 @@ func ValueOf(key string, l crdt.Lapsed, final bool) segment.Value {
 	}
 	if l.Retracts || final && l.Incarnation.Writer != l.Change.Writer && l.Incarnation.Writer != 0 {
 		b = wire.AppendString(b, string(l.Incarnation.Append([]byte(incarnationMark))))
+	}
+	if l.Awaited {
+		v.Keep = awaitedFor
 	}
 	if l.Retracts {
 		v.Field = retraction

@@ -22,6 +22,8 @@ const (
 	leastPatience = time.Second
 	// refoldPatience is added to four times that, for each group that comes before this node's. A custodian's fold may take over three times as long.
 	refoldPatience = 5 * time.Second
+	// lonePatience ends that wait if no other fold is at work, since its turn may be minutes away.
+	lonePatience = 25 * time.Second
 	// askWitnessEvery is the pause between two questions to a custodian that is still folding.
 	askWitnessEvery = 250 * time.Millisecond
 )
@@ -31,6 +33,9 @@ type witness struct {
 	id    ID
 	ended time.Time
 	took  time.Duration
+	// folders are those of its shard, or nil. Of those that have its spool, only they see to its copies.
+	folders       []string
+	awaitsKeepers bool
 	// refoldAt is zero for a custodian.
 	refoldAt time.Time
 	done     func(refold bool)
@@ -80,7 +85,7 @@ func (k *Keeper) tendWitness() {
 		w.done(false)
 	case isCustodian && k.folder.of(w.id)&hasWhole == 0: // it has proved to be damaged
 		fallthrough
-	case !isCustodian && !k.host.Now().Before(w.refoldAt):
+	case !isCustodian && (!k.host.Now().Before(w.refoldAt) || k.host.Now().Sub(w.ended) >= lonePatience && !k.node.OthersFold()):
 		k.witness = nil
 		k.stats.Refolds++
 		k.log.Info("folding again, since no depot has kept all that lapses", "epoch", w.id)
@@ -99,10 +104,10 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 		return false
 	}
 	others, rank := k.ranking(w.id)
-	before := slices.Clone(others[:rank])
+	before := slices.DeleteFunc(slices.Clone(others[:rank]), func(name string) bool { return w.folders != nil && !slices.Contains(w.folders, name) })
 	others = slices.DeleteFunc(others, func(name string) bool { return d.peers[name] != nil && d.peers[name].failed })
 	slices.SortStableFunc(others, func(a, b string) int { return slices.Index(d.folders, b) - slices.Index(d.folders, a) })
-	others = others[:min(len(others), max(k.opts.Custodians, disks)-1)]
+	others = others[:min(len(others), max(k.opts.Custodians, disks, len(d.folders))-1)]
 	missing := min(disks-1, len(others))
 	leads := true // no custodian that comes before this one has the spool
 	for _, name := range others {
@@ -114,8 +119,11 @@ func (k *Keeper) isOnEnoughDisks(w *witness) bool {
 		return true
 	}
 	patience := w.took + leastPatience
+	if w.awaitsKeepers { // which first get the slices, and fold a shard of their own
+		patience = 4*w.took + refoldPatience
+	}
 	if !leads { // only a custodian that sends learns that a depot has no room, so each has its turn
-		patience += time.Duration(rank) * (4*w.took + refoldPatience)
+		patience += time.Duration(len(before)) * (4*w.took + refoldPatience)
 	}
 	maySend := d.index.size <= firstChunkBytes || k.host.Now().Sub(w.ended) >= patience
 	if maySend && !d.index.verified { // or the others would refuse it, and seem to have no room

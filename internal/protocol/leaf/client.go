@@ -40,6 +40,8 @@ type Node interface {
 	Banned(entries []string)
 	// MayTakeUpdates is false while one from this upstream might take away what the leaf must go on showing.
 	MayTakeUpdates() bool
+	// Owes reports that it has writes which no upstream has acknowledged.
+	Owes() bool
 	// Follows reports whether an epoch is the leaf's, or one that it may move to.
 	Follows(epoch.ID) bool
 	// UpstreamChanged reports a new upstream, or a new epoch there. Other protocols may use its link until UpstreamDown.
@@ -123,10 +125,13 @@ type line struct {
 	// receivedBytes counts the pieces' data.
 	receivedBytes uint64
 	owesReceipt   bool
+	timing        timing
 	// seen counts the updates that have ended.
 	seen uint64
 	// moved says that the upstream is wrong about the leaf's position. Unsure says that the want which told it may have crossed an update.
 	moved, unsure bool
+	// yields says that the position is long, and waits for the leaf's writes.
+	yields bool
 }
 
 // NewClient returns one that dials at its first tick.
@@ -219,6 +224,8 @@ func (c *Client) Receive(link host.Link, body []byte) error {
 		l.receivedBytes, l.owesReceipt = l.receivedBytes+uint64(len(f.data)), l.owesReceipt || f.wantsReceipt
 		c.giveReceipt(l)
 		return c.takePiece(f)
+	case outlook:
+		c.takeOutlook(l, f)
 	case end:
 		return c.takeEnd(f)
 	default:
@@ -271,7 +278,11 @@ func (c *Client) holdsAllOf(at time.Time, current bool) {
 // sendWant gives the terms for the next update, or if the leaf is busy with one, only shows that it is alive.
 func (c *Client) sendWant(l *line, now time.Time) {
 	c.count(now)
-	self := c.node.Self()
+	self, position := c.node.Self(), ""
+	if c.isReady() && l.moved {
+		position = string(c.sink.Position(l.peer))
+		l.yields = len(position) > smallBytes
+	}
 	w := want{at: now.Sub(l.upAt), ready: c.isReady(), seen: l.seen, epoch: self.Epoch.Number, age: c.age(self)}
 	c.closing = c.needsAnEnd(l)
 	w.keepsOpen = c.isLane() && c.receiving && !c.closing
@@ -280,7 +291,7 @@ func (c *Client) sendWant(l *line, now time.Time) {
 		w.alarms = append(w.alarms, string(code))
 	}
 	if w.ready && l.moved {
-		w.position, w.partial, l.moved = string(c.sink.Position()), resume.At(c.remnant), false
+		w.position, w.partial, l.moved = position, resume.At(c.remnant), false
 	}
 	l.wanting, l.wantedAt = w.ready, now
 	send(c.host, l.Link, w)

@@ -21,7 +21,8 @@ const (
 	frameEnd
 	frameReceipt
 	frameBanned
-	framePiece = 64
+	frameOutlook = 12
+	framePiece   = 64
 )
 
 // Owns reports whether a frame of a leaf's link is this package's.
@@ -105,6 +106,9 @@ type end struct {
 // receipt counts the data of all the pieces that the leaf has had on this link.
 type receipt struct{ bytes uint64 }
 
+// outlook estimates the data that the pieces of an update have yet to bring. It needs [host.Version12].
+type outlook struct{ bytes uint64 }
+
 type frame interface{ encode() []byte }
 
 func (h hello) encode() []byte {
@@ -162,6 +166,8 @@ func (e end) encode() []byte {
 
 func (r receipt) encode() []byte { return wire.AppendUvarint([]byte{frameReceipt}, r.bytes) }
 
+func (o outlook) encode() []byte { return wire.AppendUvarint([]byte{frameOutlook}, o.bytes) }
+
 func decode(body []byte) (f frame, err error) {
 	r := wire.NewReader(string(body))
 	switch r.Byte() {
@@ -189,6 +195,8 @@ func decode(body []byte) (f frame, err error) {
 		f = e
 	case frameReceipt:
 		f = receipt{r.Uvarint()}
+	case frameOutlook:
+		f = outlook{r.Uvarint()}
 	default:
 		r.Fail()
 	}

@@ -51,7 +51,14 @@ func TestGoldenFrames(t *testing.T) {
 	frames.CheckProtocol(t, "frames", host.Version11)
 }
 
+func TestAnOutlookComesBack(t *testing.T) {
+	if got, err := decode([]byte{12, 0xf0, 0xa2, 0x04}); got != (outlook{70_000}) {
+		t.Errorf("it came back as %+v, %v", got, err)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
+	f.Add(outlook{70_000}.encode())
 	for _, sample := range slices.Concat(samples, samplesOf11) {
 		f.Add(sample.frame.encode())
 	}

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
 // Feed makes one leaf's updates. Its methods are called on the upstream's loop.
@@ -68,8 +69,8 @@ type End struct {
 
 // Sink takes a leaf's updates.
 type Sink interface {
-	// Position says what the leaf holds. It is called on the loop, and never beside Apply.
-	Position() []byte
+	// Position says what the leaf holds, to an upstream. It is called on the loop, and never beside Apply.
+	Position(to host.Peer) []byte
 	// Apply is called in a job. After an error it is given the same parts again, unless that is [ErrOutdated] or a malformed part.
 	Apply(ctx context.Context, parts []string) error
 }

@@ -28,6 +28,9 @@ func (c *Client) Overdraw() {
 	c.Hurry()
 }
 
+// Allowance is for traffic that shares the budget with updates and epochs.
+func (c *Client) Allowance() *allowance.Allowance { return c.allowance }
+
 // roomBytes is what the leaf may yet fetch this month.
 func (c *Client) roomBytes() uint64 {
 	if !c.overdrawnAt.IsZero() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 )
 
 // inflow is the update that a leaf is taking.
@@ -43,9 +44,23 @@ type mark struct {
 	after int
 }
 
+// Outlast has the start of a part kept through a restart, and takes over that of the last process.
+func (c *Client) Outlast(disk *resume.Disk) {
+	list := func() []resume.Unfinished { return append(resume.Start("", c.partial), resume.Start("", c.remnant)...) }
+	for _, found := range disk.Register(resume.Updates, list) {
+		_, c.remnant = found.Start()
+	}
+}
+
 func (in *inflow) isIdle() bool { return !in.receiving && !in.applying && len(in.parts) == 0 }
 
-func (c *Client) isReady() bool { return c.isIdle() && c.node.MayTakeUpdates() }
+func (c *Client) isReady() bool { return c.isIdle() && c.node.MayTakeUpdates() && !c.yields(c.line) }
+
+// yields holds a long position back at the start of a link. The upstream says nothing until it has had a whole want, and
+// the leaf's writes would wait behind it. Among 10,000 writers it takes 15 s at 64 kbit/s, and the leaf would hang up first.
+func (c *Client) yields(l *line) bool {
+	return l != nil && l.yields && (!l.heard || c.host.Now().Sub(l.upAt) < yieldFor && c.node.Owes())
+}
 
 // giveReceipt holds one back while much is unapplied, which stops the upstream.
 func (c *Client) giveReceipt(l *line) {
@@ -83,7 +98,7 @@ func (c *Client) takeEnd(e end) error {
 	if c.beginUpdate(); c.ended != nil {
 		return outOfTurn(e)
 	}
-	if !e.goesOn {
+	if c.line.timing = (timing{}); !e.goesOn {
 		c.ended = &e
 	} else if !c.spoilt {
 		c.marks = append(slices.DeleteFunc(c.marks, func(m mark) bool { return m.after == len(c.parts) }), mark{e, len(c.parts)})

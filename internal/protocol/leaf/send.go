@@ -18,9 +18,9 @@ type outflow struct {
 	resting, unmarked bool
 	wholeAt           time.Time
 	whole             end
-	// endedAt is when the last did. Crossed says that a want has been passed over since.
-	endedAt time.Time
-	crossed bool
+	// confirmedAt is when the leaf was last told that it is level, by an end or by a pulse. Crossed says that a want has been passed over since the last end.
+	confirmedAt time.Time
+	crossed     bool
 	// The update must have all that the node held at due. It is looked for at lookAt.
 	due, lookAt time.Time
 	// rest is what has yet to be sent of a part, and bytes counts the update's parts so far, which may come to roomBytes.
@@ -170,8 +170,13 @@ func (sv *Server) takePart(s *session) bool {
 	switch {
 	case e != nil && e.Whole && s.isLane && !s.crossed && s.bytes > 0:
 		sv.rest(s, e)
-	case e != nil && e.Empty && !s.crossed && !s.want.prompt && sv.host.Now().Sub(s.endedAt)+2*s.want.pace < pulseEvery:
+	case e != nil && e.Empty && !s.crossed && !s.want.prompt && sv.wholeAsOf(s, e.At).current == sv.self.Current:
 		s.sending, s.waiting = false, true
+		// An end would cost the leaf a want as well. So the next pulse comes a little early, and says as much.
+		if now := sv.host.Now(); now.Sub(s.confirmedAt)+s.want.pace+confirmSlack >= pulseEvery {
+			s.confirmedAt = now
+			sv.pulse(s, e.At, true)
+		}
 		sv.skipBeat(s)
 	case e != nil && e.Whole:
 		sv.end(s, sv.wholeAsOf(s, e.At))
@@ -181,12 +186,15 @@ func (sv *Server) takePart(s *session) bool {
 		sv.end(s, end{unaffordable: true})
 	default:
 		s.rest, s.bytes = part, s.bytes+len(part)
+		if part != "" {
+			sv.foretell(s)
+		}
 	}
 	return s.rest != ""
 }
 
 func (sv *Server) end(s *session, e end) {
-	s.sending, s.resting, s.crossed, s.endedAt = false, false, false, sv.host.Now()
+	s.sending, s.resting, s.crossed, s.confirmedAt = false, false, false, sv.host.Now()
 	s.updates++
 	sv.stats.Updates++
 	send(sv.host, s.link, e)

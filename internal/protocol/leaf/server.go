@@ -217,12 +217,17 @@ func (sv *Server) tell(s *session, now time.Time) {
 		send(sv.host, s.link, welcome{sv.cfg.WrittenBy(s.peer.Name), self.Writer})
 	}
 	hasNews := self.Epoch != s.told.Epoch || self.Current != s.told.Current || self.Tokens != s.told.Tokens || self.Leaps != s.told.Leaps
-	if !hasNews && now.Before(s.pulseAt) {
-		return
+	if hasNews || !now.Before(s.pulseAt) {
+		sv.pulse(s, now, s.waiting && s.feed.Lag() == Level)
 	}
+}
+
+// pulse says how the node stands, and whether the leaf had all that the node held for it at the given time.
+func (sv *Server) pulse(s *session, at time.Time, isLevel bool) {
+	self, now := sv.self, sv.host.Now()
 	p := pulse{
-		at: now.Sub(s.origin), timeOfDay: self.TimeOfDay.UnixMilli(), current: self.Current, sureOfTime: self.SureOfTime,
-		level: s.waiting && s.feed.Lag() == Level, updates: s.updates, tokens: self.Tokens,
+		at: at.Sub(s.origin), timeOfDay: self.TimeOfDay.Add(at.Sub(now)).UnixMilli(), current: self.Current, sureOfTime: self.SureOfTime,
+		level: isLevel, updates: s.updates, tokens: self.Tokens,
 	}
 	if self.Epoch != s.told.Epoch {
 		p.epoch = self.Epoch
@@ -255,7 +260,7 @@ func (sv *Server) Leaves() (leaves []api.Leaf) {
 		}
 		l := api.Leaf{
 			Name: s.peer.Name, Linked: true, Addr: s.peer.Addr, Epoch: s.want.epoch, PaceSeconds: s.want.pace.Seconds(),
-			LinkedSeconds: now.Sub(s.upAt).Seconds(), SentBytes: int64(s.queue.Window.SentBytes()),
+			LinkedSeconds: now.Sub(s.upAt).Seconds(), SentBytes: sv.host.Departed(s.link),
 		}
 		keys, _ := share.Parse(s.peer.Share) // the handshake has checked it
 		l.Share = api.Share{Read: keys.Read, Write: keys.Write}
@@ -263,7 +268,7 @@ func (sv *Server) Leaves() (leaves []api.Leaf) {
 			l.AgeSeconds = new((s.want.age + s.unconfirmedFor(now)).Seconds())
 		}
 		for _, code := range s.want.alarms {
-			l.AlarmCodes = append(l.AlarmCodes, known(api.AlarmCode(code)))
+			l.AlarmCodes = append(l.AlarmCodes, api.AlarmCode(code).Known())
 		}
 		leaves = append(leaves, l)
 	}
@@ -273,15 +278,11 @@ func (sv *Server) Leaves() (leaves []api.Leaf) {
 // unconfirmedFor is how much the leaf's view may have aged since it gave its age. Pulses keep a level leaf's new, but only
 // its next want shows that they have come.
 func (s *session) unconfirmedFor(now time.Time) time.Duration {
-	if since := now.Sub(s.wantAt); !s.waiting || s.feed.Lag() != Level || since > keepAliveEvery+pulseEvery {
+	switch since := now.Sub(s.wantAt); {
+	case !s.waiting || since > keepAliveEvery+pulseEvery:
 		return since
+	case s.feed.Lag() != Level:
+		return min(since, now.Sub(s.confirmedAt))
 	}
 	return 0
-}
-
-func known(code api.AlarmCode) api.AlarmCode {
-	if slices.Contains(api.AlarmCodes(), code) {
-		return code
-	}
-	return api.AlarmOther
 }

@@ -17,6 +17,8 @@ const (
 const (
 	// pulseEvery leaves a geostationary link time to lose a pulse, and still deliver it within FreshFor.
 	pulseEvery = 8 * time.Second
+	// confirmSlack keeps a beat from just missing the pulse that it would replace.
+	confirmSlack = 500 * time.Millisecond
 	// A leaf repeats its want every keepAliveEvery. Each end gives the other up after a silence.
 	keepAliveEvery, upstreamSilence, leafSilence = 45 * time.Second, 14 * time.Second, 2 * time.Minute
 
@@ -32,6 +34,8 @@ const (
 	epochsAlone, epochGrace = time.Hour, 5 * time.Minute
 	// promptSlack is how old an update may be that a leaf has asked for at once, so that others can share it.
 	promptSlack = time.Second
+	// yieldFor is how long after a link's start a long position may wait for the leaf's writes.
+	yieldFor = 10 * time.Second
 	// lookAgain spaces the tries at an update that cannot begin, or be applied.
 	lookAgain = 200 * time.Millisecond
 	// gatherFor is how long the parts of an update wait for more, since each application costs some syncs of the disk.

@@ -53,6 +53,11 @@ func (m *Mesh) LinkUp(id host.Link, peer host.Peer) {
 	l.ownNeed = m.needFor(l, now)
 	l.stage = awaitingAnswer
 	m.sendHello(l, nil, now)
+	isOpened := func(o *link) bool { return o.isOpened }
+	if m.cfg.Open != nil && peer.Version >= host.Version12 && len(m.neighbours) == 0 && !slices.ContainsFunc(m.pending, isOpened) {
+		l.isOpened = true
+		m.cfg.Open(id)
+	}
 }
 
 // roundTripOfDial estimates a round trip from how long a dial took to connect.
@@ -130,7 +135,7 @@ func (m *Mesh) onHello(l *link, h *hello, now time.Time) {
 
 // promote makes a neighbour of a link on which both hellos have been sent.
 func (m *Mesh) promote(l *link, h *hello, now time.Time) {
-	// A dialler may send nothing while it waits for the answer, so a change since
+	// A dialler sends nothing more while it waits for the answer, so a change since
 	// its hello goes out here, still ahead of any other protocol's frame.
 	if l.helloStatus != m.announced {
 		m.send(l, &m.announced)

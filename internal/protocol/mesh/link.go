@@ -35,6 +35,7 @@ type link struct {
 	target   *depot
 	probe    bool // to find a missing node, not for want of neighbours
 	ownNeed  need
+	isOpened bool // see [Config.Open]
 	dialTook time.Duration
 
 	// What this node has sent.

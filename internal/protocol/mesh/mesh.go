@@ -74,7 +74,9 @@ type Config struct {
 	ClockLeaps func() string
 	// Trails, if not nil, reports that changes do not keep up on a link: see [Mesh.MajorityFlows].
 	Trails func(host.Link) bool
-	Log    *slog.Logger
+	// Open, if not nil, may send frames right behind a hello. It is called for one link at a time, in protocol 12 or later, while the node has no neighbour.
+	Open func(host.Link)
+	Log  *slog.Logger
 }
 
 // Member is a depot on the swarm's durable roster.

@@ -29,6 +29,8 @@ const (
 	retryAfter = 250 * time.Millisecond
 	// aheadBytes is about how much of an update is made before the link has room for it.
 	aheadBytes = 256 << 10
+	// budgetBytes is for all the parts that have been made and not sent. Each leaf has about three, so they shrink when there are many leaves, down to leastPartBytes.
+	budgetBytes, leastPartBytes = 48 << 20, 16 << 10
 )
 
 // Config is what an upstream's feeds need of their node.
@@ -49,6 +51,8 @@ type Feeds struct {
 	host          host.Host
 	cfg           Config
 	news, refills lane
+	// open counts the feeds. After an epoch or a bulk load, all of them need long updates at once.
+	open int
 }
 
 // lane is the feeds that wait for a job, with those whose updates began first at the front. After an epoch every leaf needs a
@@ -74,6 +78,7 @@ type Feed struct {
 	began   time.Time
 	at      time.Time // of its view, or zero until that has been taken
 	parts   []string
+	unmade  int // an estimate of the bytes beyond those
 	end     *leaf.End
 	retryAt time.Time
 	// lackingSince is when the node, being current, first found that the leaf is ahead of it.
@@ -88,7 +93,8 @@ type Feed struct {
 // Feed returns one for a leaf with a share.
 func (fs *Feeds) Feed(of share.Share, peer host.Peer) *Feed {
 	source := extract.NewSource(fs.cfg.Store, of, fs.cfg.Sizes)
-	source.TellsRules = peer.Version >= host.Version12
+	source.TellsRules, source.Name = peer.Version >= host.Version12, peer.Name
+	fs.open++
 	return &Feed{all: fs, source: source}
 }
 
@@ -105,6 +111,9 @@ func (f *Feed) Seek(position string) error {
 
 // Close implements [leaf.Feed].
 func (f *Feed) Close() {
+	if !f.closed {
+		f.all.open--
+	}
 	f.closed = true
 	f.catchUp()
 }
@@ -141,6 +150,15 @@ func (f *Feed) MayEndEarly() bool { return false }
 
 // Begin implements [leaf.Feed].
 func (f *Feed) Begin(time.Time) { f.began, f.at = f.all.host.Now(), time.Time{} }
+
+// BytesLeft implements [leaf.Sizer].
+func (f *Feed) BytesLeft() int {
+	left := f.unmade
+	for _, part := range f.parts {
+		left += len(part)
+	}
+	return left
+}
 
 // Lacks implements [leaf.Feed]. The leaf has only some rows of others' changes, so it can hand none back.
 func (f *Feed) Lacks() []clock.Dot { return nil }
@@ -180,10 +198,10 @@ func (fs *Feeds) run(l *lane) {
 			continue
 		}
 		var made batch
-		at := fs.host.Now()
+		at, room := fs.host.Now(), max(budgetBytes/3/max(fs.open, 1), leastPartBytes)
 		f.busy = true
 		l.running++
-		fs.host.Go(func(ctx context.Context) { made = f.make(ctx, l == &fs.refills) }, func() {
+		fs.host.Go(func(ctx context.Context) { made = f.make(ctx, l == &fs.refills, room) }, func() {
 			l.running--
 			if f.busy = false; !f.catchUp() {
 				f.take(made, at)
@@ -196,17 +214,20 @@ func (fs *Feeds) run(l *lane) {
 // batch is what one job has made.
 type batch struct {
 	parts  []string
+	unmade int
 	isLast bool
 	err    error
 }
 
-func (f *Feed) make(ctx context.Context, refills bool) (b batch) {
-	for bytes := 0; bytes < aheadBytes && !b.isLast && b.err == nil && (refills || bytes == 0); {
+func (f *Feed) make(ctx context.Context, refills bool, roomBytes int) (b batch) {
+	f.source.Limit(roomBytes)
+	for bytes := 0; bytes < min(aheadBytes, roomBytes) && !b.isLast && b.err == nil && (refills || bytes == 0); {
 		var part []byte
 		if part, b.isLast, b.err = f.source.Next(ctx); b.err == nil && part != nil {
 			b.parts, bytes = append(b.parts, string(part)), bytes+len(part)
 		}
 	}
+	b.unmade = f.source.BytesLeft()
 	return b
 }
 
@@ -230,7 +251,7 @@ func (f *Feed) take(b batch, at time.Time) {
 		return
 	}
 	isFirst := f.at.IsZero()
-	if f.parts = b.parts; isFirst {
+	if f.parts, f.unmade = b.parts, b.unmade; isFirst {
 		f.at = at
 	}
 	if b.err != nil {

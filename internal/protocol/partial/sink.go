@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/storage/extract"
@@ -27,6 +28,9 @@ type Sink struct {
 	pause   time.Duration
 	until   time.Time
 }
+
+// Position implements [leaf.Sink].
+func (s *Sink) Position(to host.Peer) []byte { return s.Holder.Position(to.Version >= host.Version12) }
 
 // Apply implements [leaf.Sink].
 func (s *Sink) Apply(ctx context.Context, parts []string) error {

@@ -17,11 +17,12 @@ type Value struct {
 	Time     int64         // see [epoch.Plan]
 	Doubt    int64         // likewise
 	Format   epoch.Format
-	Dropping []clock.Dot // see [epoch.Plan]
+	Dropping []clock.Dot     // see [epoch.Plan]
+	Absent   []epoch.Absence // likewise
 }
 
-// hasDropping is a flag in the format's byte. It is never set while the parent is in format 8.
-const hasDropping = 0x80
+// These are flags in the format's byte. The first is never set while the parent is in format 8, nor the second before format 11.
+const hasDropping, hasAbsent = 0x80, 0x40
 
 // ValueID stands for a value in votes, which are a thousand times smaller.
 type ValueID [16]byte
@@ -36,7 +37,7 @@ func (v Value) ID() ValueID {
 func (v Value) Plan(parentCut clock.Vector) epoch.Plan {
 	cut := parentCut.Clone()
 	cut.Merge(v.Advance)
-	return epoch.Plan{Cut: cut, Voters: v.Voters, Time: v.Time, Doubt: v.Doubt, Format: v.Format, Dropping: v.Dropping}
+	return epoch.Plan{Cut: cut, Voters: v.Voters, Time: v.Time, Doubt: v.Doubt, Format: v.Format, Dropping: v.Dropping, Absent: v.Absent}
 }
 
 // Append adds the value's canonical encoding to b.
@@ -44,10 +45,16 @@ func (v Value) Append(b []byte) []byte {
 	b = v.Advance.Append(b)
 	b = epoch.AppendVoters(b, v.Voters)
 	b = epoch.AppendTime(epoch.AppendTime(b, v.Time), v.Doubt)
-	if len(v.Dropping) == 0 {
-		return append(b, byte(v.Format))
+	flags := len(b)
+	if b = append(b, byte(v.Format)); len(v.Dropping) > 0 {
+		b[flags] |= hasDropping
+		b = clock.AppendDots(b, v.Dropping)
 	}
-	return clock.AppendDots(append(b, byte(v.Format)|hasDropping), v.Dropping)
+	if len(v.Absent) > 0 {
+		b[flags] |= hasAbsent
+		b = epoch.AppendAbsences(b, v.Absent)
+	}
+	return b
 }
 
 // ReadValue is the inverse of [Value.Append].
@@ -56,6 +63,10 @@ func ReadValue(r *wire.Reader) Value {
 	if v.Format&hasDropping != 0 {
 		v.Format &^= hasDropping
 		v.Dropping = clock.ReadDots(r)
+	}
+	if v.Format&hasAbsent != 0 {
+		v.Format &^= hasAbsent
+		v.Absent = epoch.ReadAbsences(r)
 	}
 	return v
 }

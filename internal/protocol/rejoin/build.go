@@ -26,12 +26,14 @@ func (r *Rejoin) build() {
 	case f.shelved:
 		f.openShelved()
 	case !f.vetted:
-	case f.phase == Preparing || f.phase == Waiting:
+	case f.phase == Preparing || f.phase == Waiting || f.phase == Fetching && f.outdated:
 		f.prepare()
 	case len(f.arrivals) > 0:
 		f.apply()
 	case f.phase == Finishing:
 		f.finish()
+	case f.unrecorded && r.host.Now().Sub(f.recordedAt) > recordEvery: // the next range may be minutes away
+		f.apply()
 	}
 }
 
@@ -70,7 +72,7 @@ func (f *fetch) openShelved() {
 
 // prepare makes a builder, which finds the ranges that are on disk already.
 func (f *fetch) prepare() {
-	f.phase = Preparing
+	f.phase, f.outdated = Preparing, false
 	old, manifest := f.builder, f.manifest
 	f.builder = nil
 	var (
@@ -97,6 +99,7 @@ func (f *fetch) prepare() {
 		}
 		f.phase = Fetching
 		f.wantMissing(missing)
+		f.seekTail(f.r.host.Now())
 		f.settle()
 	})
 }
@@ -109,7 +112,7 @@ func (f *fetch) wantMissing(missing map[int]uint64) {
 	arrived := map[int]bool{}
 	f.arrivals = slices.DeleteFunc(f.arrivals, func(a arrival) bool {
 		since, isMissing := missing[rangeOf(a.piece)]
-		if isMissing && since == a.piece.Base {
+		if isMissing && since == sinceOf(a.piece) {
 			arrived[rangeOf(a.piece)] = true
 			return false
 		}
@@ -142,9 +145,9 @@ func diskBytes(r snapshot.Range) int { return r.HotBytes + r.ColdBytes }
 func (f *fetch) apply() {
 	batch := slices.Clone(f.arrivals[:min(len(f.arrivals), rangesPerJob)])
 	f.arrivals = slices.Delete(f.arrivals, 0, len(batch))
-	builder, began := f.builder, f.r.host.Now()
+	builder, tail, began := f.builder, f.tail, f.r.host.Now()
 	records := began.Sub(f.recordedAt) > recordEvery
-	if records {
+	if f.unrecorded = !records; records {
 		f.recordedAt = began
 	}
 	var results []error
@@ -156,7 +159,7 @@ func (f *fetch) apply() {
 			if noRoom != nil {
 				return
 			}
-			results = append(results, builder.Apply(ctx, rng, a.piece.Base, column.BytesOf(a.blob.Body)))
+			results = append(results, builder.ApplyWith(ctx, rng, sinceOf(a.piece), column.BytesOf(a.blob.Body), tailFor(a.piece, tail)))
 		}
 		if records {
 			builder.Record()
@@ -191,6 +194,8 @@ func (f *fetch) judge(a arrival, result error) error {
 	switch {
 	case result == nil:
 		f.accept(a)
+	case errors.Is(result, snapshot.ErrMismatch) && isLean(a.piece):
+		f.noteMiss(a.piece)
 	case errors.Is(result, snapshot.ErrMismatch):
 		f.reject(a, result)
 	case errors.Is(result, vfs.ErrDamaged) && a.piece.Base != 0:
@@ -207,6 +212,9 @@ func (f *fetch) accept(a arrival) {
 	f.failure = nil
 	f.failures = 0
 	f.r.stats.FetchedRanges++
+	if isLean(a.piece) {
+		f.hits++
+	}
 	if a.piece.Base != 0 {
 		f.good[a.depot]++
 		f.allGood++
@@ -260,6 +268,7 @@ func (f *fetch) pause(err error) {
 	if f.failures == 0 {
 		f.r.cfg.Log.Warn("cannot store a fetched snapshot; will try again", "epoch", f.id, "error", err)
 	}
+	f.r.transfer.Disk.GiveWay()
 	f.failure = err
 	f.retryAt = f.r.backOff(firstRetry, longestRetry, f.failures)
 	f.failures++

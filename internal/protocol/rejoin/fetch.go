@@ -35,6 +35,7 @@ type fetch struct {
 	phase      Phase
 	started    time.Time
 	recordedAt time.Time // when the builder last made its ranges durable
+	unrecorded bool      // it has verified some since
 	meter      meter
 	shelved    bool // the store may hold the snapshot already
 	manifest   *snapshot.Manifest
@@ -42,12 +43,16 @@ type fetch struct {
 	vetted     bool
 	unreadable error // the manifest is in a later release's format
 	builder    *snapshot.Builder
+	outdated   bool // a new builder would find more
 	result     *snapshot.Snapshot
 
 	// After a local failure, nothing is built before retryAt.
 	failure  error
 	failures int
 	retryAt  time.Time
+
+	windsDownUntil time.Time // see [Rejoin.WindDown]
+	isRecalled     bool      // see [Rejoin.Recalled]
 
 	guessed   int           // ranges asked for before the manifest came
 	left      int           // ranges not verified; zero until there is a builder
@@ -59,6 +64,7 @@ type fetch struct {
 	allGood   int
 
 	search
+	tailing
 }
 
 // arrival is a range that has been received, but not verified.
@@ -93,12 +99,12 @@ func (r *Rejoin) Fetch(id epoch.ID, base *snapshot.Snapshot, vet func(*snapshot.
 	if base != nil {
 		f.base = base.Retain()
 	}
-	switch {
+	switch f.takeRecalled(); {
 	case idOf(base) == id: // a repair
 		f.learn(base.Manifest(), encodeManifest(base))
 	case slices.Contains(r.shelf.Held(), id):
 		f.shelved = true
-	default:
+	case !f.isRecalled:
 		f.askBlind()
 	}
 	r.lastBase = idOf(base)
@@ -180,7 +186,7 @@ func (r *Rejoin) Target() epoch.ID {
 // accepts reports whether there is room for more pieces.
 func (f *fetch) accepts() bool {
 	set := f.offer.set
-	if f.heldBytes > 0 && f.heldBytes+set.Asked()*set.PieceBytes >= maxHeldBytes {
+	if f.heldBytes > 0 && f.heldBytes+set.Asked()*set.PieceBytes >= maxHeldBytes || f.r.host.Now().Before(f.windsDownUntil) {
 		return false
 	}
 	builderIsBehind := len(f.arrivals) > rangesPerJob
@@ -253,7 +259,7 @@ func (f *fetch) callBack() {
 	if result := f.result; result != nil {
 		f.result = nil
 		r.stats.Fetches++
-		r.cfg.Log.Info("fetched a snapshot", "epoch", f.id, "bytes", f.receivedBytes(), "took", r.host.Now().Sub(f.started))
+		r.cfg.Log.Info("fetched a snapshot", "epoch", f.id, "bytes", f.receivedBytes(), "by_tail", f.hits, "tail_failed", len(f.missed), "took", r.host.Now().Sub(f.started))
 		f.offer.hold(result.Retain())
 		f.offer.manifest = f.encoded
 		r.Cancel()
@@ -276,6 +282,7 @@ func (f *fetch) release() {
 			s.Close()
 		}
 	}
+	f.releaseTail()
 	f.builder = nil
 	f.result = nil
 	f.base = nil

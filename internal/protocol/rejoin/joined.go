@@ -3,6 +3,7 @@ package rejoin
 import (
 	"slices"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
@@ -21,6 +22,16 @@ func (r *Rejoin) FromShards(m *snapshot.Manifest) {
 	default:
 		f.offer.set.Unwant(manifestIndex)
 		f.learn(m, transfer.NewBlob(string(m.Encode())))
+	}
+}
+
+// ManifestFirst has the next fetch from a base ask for no range until it has the manifest.
+func (r *Rejoin) ManifestFirst(base epoch.ID) { r.lastBase = base }
+
+// LookAgain says that the disk has come by some of the present fetch's ranges in another way.
+func (r *Rejoin) LookAgain() {
+	if r.fetch != nil {
+		r.fetch.outdated = true
 	}
 }
 

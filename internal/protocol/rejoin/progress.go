@@ -77,8 +77,11 @@ func (r *Rejoin) Building() bool {
 	if f == nil || f.failure != nil {
 		return false
 	}
-	return time.Duration(len(f.arrivals))*f.buildTime > stock || f.phase == Finishing
+	return f.backlog() > stock || f.phase == Finishing
 }
+
+// backlog is how long the pieces that have come will take to build.
+func (f *fetch) backlog() time.Duration { return time.Duration(len(f.arrivals)) * f.buildTime }
 
 // Stats holds totals since the start.
 type Stats struct {

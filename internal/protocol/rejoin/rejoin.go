@@ -5,7 +5,7 @@
 // manifest. Each of the others is one key range, as its difference from an epoch
 // that the fetcher already has. The manifest must hash to the epoch's ID, and each
 // range must rebuild to its hash in the manifest. Only ranges that have done so
-// are offered to others.
+// are offered to others. A node that holds the epoch's changes is spared their values: see tail.go.
 //
 // This is state transfer checked by a Merkle tree, as in PBFT (Castro and Liskov,
 // "Practical Byzantine Fault Tolerance and Proactive Recovery", 2002, section 6.2).
@@ -42,7 +42,9 @@ type Config struct {
 	Holders func(epoch.ID) []string
 	// CheckRoom, if set, fails unless the disk can spare that many bytes for a snapshot.
 	CheckRoom func(bytes int64) error
-	Log       *slog.Logger
+	// Tail, if set, returns the node's changes within an epoch's cut, or nil while it lacks some of [snapshot.Manifest.Tail].
+	Tail func(*snapshot.Manifest) (tail snapshot.Tail, release func())
+	Log  *slog.Logger
 }
 
 // Rejoin is one node's client and server.
@@ -56,17 +58,20 @@ type Rejoin struct {
 
 	neighbours []neighbour
 	guests     []*guest
+	aloneAt    time.Time // when it last had no neighbour
 
 	// The client.
 	fetch    *fetch   // nil when idle
 	retired  []*fetch // ended, but still holding files
+	recalled recalled
 	lastBase epoch.ID // of the latest fetch
 	building bool     // a job is using a fetch's builder or base
 
 	// The server.
 	offers  []*offer // in the order that they get their next job
 	cache   cache
-	reading bool // a job is opening a snapshot or making differences
+	kept    []kept // oldest first
+	reading bool   // a job is opening a snapshot or making differences
 }
 
 type neighbour struct {
@@ -85,6 +90,7 @@ func New(h host.Host, cfg Config, shelf *snapshot.Shelf, t *transfer.Transfer) *
 	}
 	r := &Rejoin{host: h, cfg: cfg, shelf: shelf, transfer: t}
 	r.traffic = t.Register(host.TopicRejoin, r)
+	r.recall()
 	return r
 }
 
@@ -108,6 +114,9 @@ func (r *Rejoin) LinkDown(link host.Link) {
 	for _, o := range r.offers {
 		o.awaited = o.awaited || o.set.IsDownloader(link)
 	}
+	if r.keepPiecesFor(link); r.fetch != nil {
+		r.fetch.noteSource(link)
+	}
 	r.transfer.DropLink(link)
 	r.neighbours = slices.DeleteFunc(r.neighbours, func(n neighbour) bool { return n.link == link })
 	r.guests = slices.DeleteFunc(r.guests, func(g *guest) bool { return g.link == link })
@@ -120,15 +129,20 @@ func (r *Rejoin) LinkDown(link host.Link) {
 // so that a fast link does not wait for it.
 func (r *Rejoin) Tick() {
 	now := r.host.Now()
+	if !r.HasNeighbours() {
+		r.aloneAt = now
+	}
 	if f := r.fetch; f != nil {
 		f.meter.sample(now, f.receivedBytes())
 		f.seek(now)
+		f.seekTail(now)
 	}
 	for _, o := range slices.Clone(r.offers) {
 		o.refresh(now)
 	}
 	r.dropIdleGuests(now)
 	r.cache.expire(now)
+	r.trimKept(now)
 	r.advance()
 	r.transfer.Advance()
 }

@@ -18,6 +18,8 @@ type search struct {
 	rests   map[string]rest // by address
 	seekAt  time.Time
 	widened bool
+	// lostSources are the addresses of links that have failed: see [fetch.noteSource].
+	lostSources []string
 }
 
 // dialled is a bulk link that this node's fetch has dialled.
@@ -87,9 +89,9 @@ func (f *fetch) seek(now time.Time) {
 	hopeful := 0
 	for _, d := range slices.Clone(f.dialled) {
 		age := now.Sub(d.at)
-		isSeeder := set.IsSeeder(d.link)
+		isSeeder := set.IsSeeder(d.link) || r.transfer.IsAsked(d.link) && slices.Contains(f.lostSources, d.addr)
 		switch {
-		case !isSeeder && age > dialTimeout, r.transfer.IsStalled(d.link, dialTimeout):
+		case !isSeeder && age > dialTimeout+r.dialTrips(), r.transfer.IsStalled(d.link, dialTimeout):
 			r.closeBulk(d.link)
 		case age > slowDial && !f.widened && r.isNeighbour(d.addr): // it has become one since, and would give this node two turns
 			r.closeBulk(d.link)
@@ -101,7 +103,7 @@ func (f *fetch) seek(now time.Time) {
 	if room <= 0 {
 		return
 	}
-	for _, addr := range r.cfg.Holders(f.id) {
+	for _, addr := range f.holders() {
 		if room > 0 && f.mayDial(addr, now) {
 			f.dialled = append(f.dialled, &dialled{link: r.host.Dial(addr, host.Bulk), addr: addr, at: now})
 			room--
@@ -122,6 +124,14 @@ func (f *fetch) widen(room int, now time.Time) {
 	for i := 0; f.widened && i < min(room, minGuests); i++ {
 		f.dialled = append(f.dialled, &dialled{link: r.host.Dial(only.addr, host.Bulk), addr: only.addr, at: now})
 	}
+}
+
+// dialTrips is the round trips from a dial to the first word of what its peer holds, and one to spare.
+func (r *Rejoin) dialTrips() time.Duration {
+	if r.cfg.RoundTrip == nil {
+		return 0
+	}
+	return 4 * r.cfg.RoundTrip()
 }
 
 func (r *Rejoin) isNeighbour(addr string) bool {

@@ -30,6 +30,8 @@ type offer struct {
 	readAt   time.Time
 	// awaited says that a fetcher's link has failed. It may be back, and if a newer epoch has come, nothing else keeps the snapshot for it.
 	awaited bool
+	// volunteersUntil is set by [Rejoin.Volunteer].
+	volunteersUntil time.Time
 
 	// requested waits for a job, oldest first. Failed could not be read, and has yet to be refused.
 	requested, failed []transfer.Piece
@@ -56,13 +58,13 @@ func (r *Rejoin) offerOf(id epoch.ID) *offer {
 	}
 	o := &offer{r: r, id: id}
 	o.set = r.transfer.Open(host.TopicRejoin, nameOf(id), o)
-	o.set.Urgent = true
+	o.set.Urgent, o.set.MadeOnDemand = true, true
 	r.offers = append(r.offers, o)
 	return o
 }
 
 func (o *offer) becomeFetched(f *fetch) {
-	o.fetch = f
+	o.fetch, o.set.Form = f, f.form
 	o.stored = false
 	o.hold(nil)
 	o.set.HaveNothing()
@@ -70,7 +72,7 @@ func (o *offer) becomeFetched(f *fetch) {
 }
 
 func (o *offer) becomeUnfetched() {
-	o.fetch = nil
+	o.fetch, o.set.Form = nil, nil
 	o.set.WantNothing()
 	if o.snap == nil {
 		o.set.Leave()
@@ -85,7 +87,7 @@ func (o *offer) refresh(now time.Time) {
 		o.set.TellPeers()
 		return
 	}
-	if o.set.Downloaders() == 0 {
+	if o.set.Downloaders() == 0 && !now.Before(o.volunteersUntil) {
 		if o.awaited && o.snap != nil && now.Sub(o.readAt) <= idleTimeout {
 			return
 		}
@@ -106,6 +108,8 @@ func (o *offer) refresh(now time.Time) {
 		o.set.TellPeers()
 	} else if wasStored {
 		o.set.Leave()
+	} else {
+		o.offerKept()
 	}
 }
 
@@ -143,6 +147,7 @@ func (o *offer) Read(p transfer.Piece) (transfer.Blob, transfer.Availability) {
 		return transfer.Blob{}, transfer.Lacking
 	}
 	if !o.stored && (o.fetch == nil || o.fetch.builder == nil) {
+		o.withdrawKept(p)
 		return transfer.Blob{}, transfer.Lacking
 	}
 	if !slices.Contains(o.requested, p) {
@@ -154,10 +159,16 @@ func (o *offer) Read(p transfer.Piece) (transfer.Blob, transfer.Availability) {
 // atHand finds a piece that needs no job.
 func (o *offer) atHand(p transfer.Piece) (transfer.Blob, bool) {
 	key := cacheKey{o.id, p}
-	if blob, ok := o.r.cache.get(key); ok || p.Index != manifestIndex {
-		return blob, ok
+	if blob, ok := o.r.keptPiece(key); ok {
+		return blob, true
+	}
+	if blob, ok := o.r.cache.get(key); ok {
+		return blob, true
 	}
 	m, whole := o.knownManifest()
+	if p.Index != manifestIndex {
+		return o.cutFromCache(m, p)
+	}
 	if m == nil || p.Base == 0 {
 		return whole, m != nil
 	}
@@ -227,14 +238,15 @@ func (o *offer) open() {
 func (o *offer) makeDifferences(from snapshot.Source, release func()) {
 	r := o.r
 	pieces := slices.Clone(o.requested[:min(len(o.requested), differencesPerJob)])
+	leans := o.leansOf(from.Manifest(), pieces)
 	var blobs []transfer.Blob
 	var errs []error
 	r.job(&r.reading, func(ctx context.Context) {
 		defer release()
 		total := 0
-		for _, p := range pieces {
-			body, err := from.Difference(ctx, rangeOf(p), p.Base)
-			blobs = append(blobs, transfer.NewBlob(string(body)))
+		for i, p := range pieces {
+			body, err := makeFull(ctx, from, p, leans[i])
+			blobs = append(blobs, transfer.NewBlob(body))
 			errs = append(errs, err)
 			total += len(body)
 			if total >= differenceBytesPerJob {
@@ -246,7 +258,8 @@ func (o *offer) makeDifferences(from snapshot.Source, release func()) {
 		for i, err := range errs {
 			if err == nil {
 				r.stats.DifferencesMade++
-				r.cache.put(cacheKey{o.id, pieces[i]}, blobs[i], r.host.Now())
+				r.cache.put(cacheKey{o.id, full(pieces[i])}, blobs[i], r.host.Now())
+				o.cutFromCache(from.Manifest(), pieces[i])
 			} else {
 				r.cfg.Log.Debug("cannot serve a range", "epoch", o.id, "range", rangeOf(pieces[i]), "error", err)
 				o.failed = append(o.failed, pieces[i])

@@ -20,6 +20,9 @@ type storm struct {
 	shrink int64
 }
 
+// A storm's holders are hubs, with fast links and the only ones, if there are at most mostHubs.
+const mostHubs = 3
+
 // TestStorms measures fetch storms in simulated time, against their floors. The
 // processor is not simulated, beyond about 20 ms for every job.
 func TestStorms(t *testing.T) {
@@ -31,9 +34,12 @@ func TestStorms(t *testing.T) {
 	for name, s := range map[string]storm{
 		"alone":  {400, 1, 1, changed, simnet.LEO, 6},
 		"plenty": {400, 200, 1, changed, simnet.LEO, 6},
+		"few":    {10, 5, 1, changed, simnet.LEO, 6},
+		"sixty":  {40, 20, 1, changed, simnet.LEO, 6},
 		"scarce": {5, 595, 1, changed, simnet.LEO, 6},
 		"empty":  {40, 20, 0, whole, simnet.LEO, 1},
 		"target": {40, 20, 1, shape{ranges: 1000, docsPerRange: 1, valueBytes: 18_000, changeEvery: 1}, simnet.LEO, 1},
+		"hubs":   {3, 16, 1, shape{ranges: 1000, docsPerRange: 1, valueBytes: 66_000, changeEvery: 1}, simnet.LEO, 1},
 		"geo":    {40, 20, 1, changed, simnet.GEO, 1},
 	} {
 		t.Run(name, s.measure)
@@ -62,10 +68,16 @@ func (s storm) measure(t *testing.T) {
 		d.cfg.Holders = func(epoch.ID) []string { return mine }
 		w.After(6*s.path.Delay, func() { d.get(2) }) // when the first neighbours have said hello
 	}
-	for range 4 {
+	holders, fetchers := w.depots[:s.holders], w.depots[s.holders:]
+	for i := 0; i < 4 && s.holders > mostHubs; i++ {
 		w.Ring(w.depots)
 	}
-	holders, fetchers := w.depots[:s.holders], w.depots[s.holders:]
+	for i := 0; i < s.holders && s.holders <= mostHubs; i++ {
+		holders[i].node.Path.UplinkBytesPerSec *= int64(s.fetchers)
+		for _, d := range fetchers {
+			w.Link(d, holders[i])
+		}
+	}
 	if os.Getenv("TIDELINE_STORMS") == "stalls" { // as of links that lose one packet several times, or of starved machines
 		for _, d := range holders {
 			at := time.Duration(w.Rand().Int64N(int64(6 * time.Second)))
@@ -87,7 +99,10 @@ func (s storm) measure(t *testing.T) {
 	}
 	slices.Sort(times)
 	net, n := float64(w.netBytes(s.from, 2)), float64(s.fetchers)
-	floor := max(net/float64(down), n*net/float64(up*int64(len(w.depots))), net/float64(up*int64(s.holders)))
+	floor := max(net/float64(down), net/float64(up*int64(s.holders)))
+	if s.holders > mostHubs {
+		floor = max(floor, n*net/float64(up*int64(len(w.depots))))
+	}
 	t.Logf("floor %.1fs; median %v, slowest %v; %.2f of %.1f MB and %.0f dials a fetcher; differences a holder: mean %d, most %d",
 		floor, times[len(times)/2], times[len(times)-1], float64(received)/n/net, net/1e6, float64(dials)/n, differences/int64(s.holders), mostDifferences)
 }

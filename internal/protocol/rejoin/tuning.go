@@ -20,6 +20,12 @@ const (
 	// badDifferencesToBlame is more than one, because a difference also fails if this
 	// node's own base is not what it should be. See journal 11.
 	badDifferencesToBlame = 3
+	// A lean piece saves a quarter of the bytes or more, and one that fails wastes the rest. So a fetch
+	// does without its tail if over one fails for every hitsPerMiss that do not, beyond the first few.
+	hitsPerMiss, missesForgiven = 3, 8
+	// A fetch does without its tail if the epoch has more writers than maxTailWriters. Each may have runs in the overlay, which
+	// are searched for each range. Among 600 that tripled a rebuild, to save 8 MB of 53. Raise it once they are read in one pass. See journal 961.
+	maxTailWriters = 64
 	// After a local failure, such as a full disk, the build pauses for a time that doubles.
 	firstRetry, longestRetry = 250 * time.Millisecond, 8 * time.Second
 )

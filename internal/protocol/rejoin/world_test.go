@@ -41,6 +41,7 @@ type shape struct {
 	valueBytes           int      // incompressible
 	words                []string // if set, values are made of these instead
 	changeEvery          int      // each epoch rewrites one document in this many
+	idleWriters          int      // are named by each cut after the first
 }
 
 var small = shape{ranges: 60, docsPerRange: 10, valueBytes: 400, changeEvery: 10}
@@ -98,6 +99,9 @@ func newHistory(s shape, epochs int) *history {
 		if cut := (clock.Vector{writer: clock.Seq(n + 1)}); n == 0 {
 			snap = h.makeFirst(shelf)
 		} else {
+			for i := range s.idleWriters {
+				cut[writer+1+clock.WriterID(i)] = 1
+			}
 			snap = must(shelf.Fold(ctx, snap, changes(n), nil, epoch.Plan{Cut: cut}))
 		}
 		h.ids, h.disks = append(h.ids, snap.ID()), append(h.disks, disk.Clone())

@@ -15,7 +15,13 @@ const randomKeyCount = 20_000
 // withABacklogOfRandomKeys returns three nodes, of which the first has written every key of their snapshot.
 func withABacklogOfRandomKeys(t *testing.T, path simnet.Path) *swarm {
 	s := newSwarm(t, 1, 3, path, sizes{})
-	n := s.nodes[0]
+	s.writeRandomKeys(s.nodes[0])
+	s.nodes[1].join(s.nodes[0])
+	s.nodes[2].join(s.nodes[1])
+	return s
+}
+
+func (s *swarm) writeRandomKeys(n *node) {
 	var rows []byte
 	for i := range randomKeyCount {
 		s.keys = append(s.keys, fmt.Sprintf("%05d-%016x", i, s.Rand().Uint64()))
@@ -23,9 +29,6 @@ func withABacklogOfRandomKeys(t *testing.T, path simnet.Path) *swarm {
 	}
 	n.record(crdt.Span{Writer: n.writer, To: 100_000, Rows: string(rows)})
 	n.Reset()
-	s.nodes[1].join(n)
-	s.nodes[2].join(s.nodes[1])
-	return s
 }
 
 func TestRandomKeysTravelByTheirPlaces(t *testing.T) {

@@ -4,12 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 )
 
 // After a swap, trading clocks, asking, scanning and offering would leave the links idle for a scan and two round trips.
 // So a node whose fetch is nearly done warns the neighbours that are ahead, and they pack and offer its runs meanwhile.
-// It only notes those offers. No change crosses a link until both ends are on one epoch. See journal 247.
+// It notes those offers, and may carry the runs (carry.go). It applies no change until both ends are on one epoch. See journal 247.
 
 // portion is the writers whose runs a neighbour is asked to pack: those whose ids leave a remainder of number. Its zero value has none.
 type portion struct{ number, of uint64 }
@@ -19,15 +20,21 @@ type approach struct {
 	// At the node that is behind.
 	asked       portion
 	owesWarning bool
-	offers      []string // the runs' names
 	// At the one that is ahead.
 	isNear bool
 }
 
-// ExpectSwap says how long the node should take to reach an epoch.
-func (r *Relay) ExpectSwap(to epoch.ID, within, roundTrip time.Duration) {
-	if within > warnAhead+warnTrips*roundTrip {
+// ExpectSwap says how long the node should take to reach an epoch. Its cut may be nil, if that is not known.
+func (r *Relay) ExpectSwap(to epoch.ID, cut clock.Vector, within, roundTrip time.Duration) {
+	lead := warnAhead
+	if r.InStorm() {
+		lead = warnAheadInStorm
+	}
+	if within > lead+warnTrips*roundTrip && to != r.in.cargo.to {
 		return
+	}
+	if cut != nil && to.Number > r.epoch.Number {
+		r.in.expectCargo(to, cut)
 	}
 	var ahead []*peer
 	for _, p := range r.peers {
@@ -76,15 +83,14 @@ func (o *server) packUnasked(s *subscription) {
 // arrive takes up the offers that were made before the swap, and begins the run of this node's own backlog.
 func (r *Relay) arrive() {
 	isHandedIn := r.cfg.HasHandedIn != nil && r.cfg.HasHandedIn()
+	r.in.unload()
 	for _, p := range r.peers {
-		was := p.approach
-		if p.approach = (approach{}); !r.inStep(p) {
-			continue
+		was, offers := p.approach, p.offers
+		p.approach, p.offers = approach{}, nil
+		for _, name := range offers {
+			r.in.takeOffer(p, name)
 		}
-		for _, name := range was.offers {
-			_ = r.in.Joined(p.link, name) // it has been read before
-		}
-		if own := r.byWriter[r.cfg.Self]; own != nil && was.asked.of > 0 && !isHandedIn {
+		if own := r.byWriter[r.cfg.Self]; own != nil && r.inStep(p) && was.asked.of > 0 && !isHandedIn {
 			r.out.packUnasked(own.on(p))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -19,11 +20,11 @@ func TestRunsAreReadyAtTheSwapAndNoneCrossesBefore(t *testing.T) {
 		back.join(n)
 	}
 	s.Run(5 * roundTrip)
-	back.ExpectSwap(epochOf(2), time.Hour, roundTrip)
+	back.ExpectSwap(epochOf(2), clock.Vector{}, time.Hour, roundTrip)
 	if s.Run(5 * roundTrip); s.sum(scans) > 0 {
 		t.Error("runs were packed an hour ahead")
 	}
-	back.ExpectSwap(epochOf(2), roundTrip, roundTrip)
+	back.ExpectSwap(epochOf(2), clock.Vector{}, roundTrip, roundTrip)
 	if s.Run(3 * roundTrip); s.sum(func(s Stats) uint64 { return s.RunBytesIn + s.SpanBytesIn }) > 0 {
 		t.Error("changes crossed between epochs")
 	}

@@ -24,6 +24,8 @@ type download struct {
 	missing int // pieces
 	// chosen says that it has been begun, and shuts out its rivals.
 	chosen bool
+	// isCarried says that the node has yet to reach its epoch: see carry.go.
+	isCarried bool
 	// overdue says that it is no reason to wait any more, though it may still come.
 	overdue bool
 	// unproven says that this run was bad before. It is offered to nobody until it has been applied.
@@ -43,16 +45,22 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 	if err != nil || p == nil {
 		return err
 	}
-	if p.epoch.Number > in.epoch.Number && !in.remainder.covers(name) {
+	in.takeOffer(p, name)
+	return nil
+}
+
+func (in *receiver) takeOffer(p *peer, name runName) {
+	if max(p.epoch.Number, name.keysOf) > in.epoch.Number && !in.remainder.covers(name) {
 		if len(p.offers) < maxEarlyOffers {
-			p.offers = append(p.offers, encoded)
+			p.offers = append(p.offers, name)
 		}
-		return nil
+		in.carry(name)
+		return
 	}
 	now := in.host.Now()
 	w := in.writer(name.writer)
 	if name.to <= w.have || !in.canRead(name) || in.remainder.nextCut != nil && !in.remainder.covers(name) {
-		return nil
+		return
 	}
 	u := w.runNamed(name)
 	if u == nil {
@@ -60,7 +68,7 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 		// them would let it go round for ever, each node fetching it from the last to give up.
 		wasAbandoned := now.Before(in.abandoned[name])
 		if wasAbandoned && w.on(p).has < name.to {
-			return nil
+			return
 		}
 		in.noteOffer(w, name, now)
 		u = in.openRun(name)
@@ -77,7 +85,6 @@ func (in *receiver) Joined(link host.Link, encoded string) error {
 	if w.state != unpacking && in.isWorthWaitingFor(u) && !in.takesShortcut(w, now) {
 		in.backfill(w, now)
 	}
-	return nil
 }
 
 // isWorthWaitingFor reports whether a run is a better way on than a subscription.
@@ -212,6 +219,9 @@ func (in *receiver) isFull() bool { return in.busy || in.unpacker.queuedBytes > 
 // it [run.givesWay]: neighbours may be getting it through this node.
 func (u *run) Accepts() bool {
 	w, in := u.writer, u.in
+	if u.isCarried {
+		return u.state == downloading || u.state == offered && u.mayBeginCarrying()
+	}
 	if u.state != offered {
 		return u.state == downloading && (u.chosen || w.state != unpacking) && !u.givesWay()
 	}
@@ -219,10 +229,19 @@ func (u *run) Accepts() bool {
 		return false
 	}
 	if last := w.lastChosen(); last != nil { // only the next run of a long backlog may come beside it
-		return last.partial && u.suits(last.to) || u.isNearerThan(last)
+		return in.expectsSequel(last) && u.suits(last.to) || u.isNearerThan(last)
 	}
-	return in.isWorthWaitingFor(u)
+	return in.isWorthWaitingFor(u) && !slices.ContainsFunc(w.runs, func(rival *run) bool { return rival.isCommonerThan(u) && in.isWorthWaitingFor(rival) })
 }
+
+// isCommonerThan reports that more neighbours offer a run than another of the same writer. The scheduler goes for
+// what is rare. Among rivals that would keep both alive, each with few sources, and leave holes in the tails. See journal 852.
+func (u *run) isCommonerThan(other *run) bool {
+	return u.state == offered && other.remnant == nil && u.set.Peers() > other.set.Peers() && u.set.Obtainable()
+}
+
+// expectsSequel reports that another run is likelier to follow one than a stream is. A straggler is streamed no heavy gap.
+func (in *receiver) expectsSequel(u *run) bool { return u.partial || in.remainder.straggles }
 
 // givesWay reports that a rival is coming too and is nearer its end, and that the link is too thin to carry both soon.
 func (u *run) givesWay() bool {
@@ -260,7 +279,9 @@ func (u *run) Began() {
 	if u.extends(u.writer.have) {
 		u.writer.since = u.usedAt
 	}
-	u.in.chosenBytes += u.size
+	if u.in.chosenBytes += u.size; u.isCarried {
+		u.in.cargo.bytes += u.size
+	}
 	if u.remnant != nil {
 		u.resume()
 	}
@@ -307,7 +328,7 @@ func (in *receiver) cheapestSeeder(u *run) (best *subscription) {
 	now := in.host.Now()
 	for _, p := range in.peers {
 		s := u.writer.on(p)
-		if u.set.IsSeeder(p.link) && (best == nil || s.cost(now) < best.cost(now)) {
+		if u.set.IsSeeder(p.link) && p.epoch.Number >= in.epoch.Number && (best == nil || s.cost(now) < best.cost(now)) {
 			best = s
 		}
 	}
@@ -329,7 +350,7 @@ func (in *receiver) hold(u *run, packed string) {
 	w.noteProgress()
 	now := in.host.Now()
 	in.enqueue(w)
-	if w.state == idle && u.partial && slices.ContainsFunc(w.runs, func(next *run) bool { return next.suits(w.have) }) {
+	if w.state == idle && in.expectsSequel(u) && slices.ContainsFunc(w.runs, func(next *run) bool { return next.suits(w.have) }) {
 		w.lapses++ // the tail would only be asked in vain
 		w.becomeBackfilling(now)
 	}

@@ -107,7 +107,7 @@ func (in *receiver) lull() time.Duration {
 // runs, and its uplinks would have to carry every copy.
 func (o *server) withShare(after []clock.Dot) []clock.Dot {
 	i := slices.IndexFunc(o.packer.waiting, func(s *subscription) bool { return s.writer.id == o.cfg.Self && o.mayOffer(s.peer) })
-	if i < 0 {
+	if i < 0 || o.strain.isStrained() {
 		return after
 	}
 	var lacked []clock.Dot
@@ -139,7 +139,7 @@ func (o *server) favourLaggards(now time.Time) {
 			known = max(known, u.to)
 		}
 		for j, p := range o.peers {
-			if o.inStep(p) && o.mayNeedRun(w, o.position(w.on(p)), known) {
+			if o.mayOffer(p) && o.mayNeedRun(w, o.position(w.on(p)), known) {
 				lacks[j]++
 			}
 		}

@@ -93,6 +93,7 @@ func (o *server) pack(now time.Time) {
 		run := k.handedIn[0]
 		k.handedIn = slices.Delete(k.handedIn, 0, 1)
 		o.startJob(slices.Insert(k.unpacked, 0, run), nil)
+		o.packingSoleCopy = true
 	}
 	if k.running || len(k.waiting)+len(k.unpacked)+len(k.sequels) == 0 || o.unreadBytes(now) > o.workingBytes() {
 		return
@@ -202,6 +203,7 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 	k.unpacked = nil
 	o.packingOwn = slices.ContainsFunc(after, func(d clock.Dot) bool { return d.Writer == o.cfg.Self }) ||
 		slices.ContainsFunc(runs, func(run scanned) bool { return run.Writer == o.cfg.Self })
+	o.packingSoleCopy = o.packingOwn
 	held := map[clock.WriterID]holding{}
 	for _, d := range after {
 		w := o.byWriter[d.Writer]
@@ -231,7 +233,7 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 		}
 	}, func() {
 		k.running = false
-		o.packingOwn = false
+		o.packingOwn, o.packingSoleCopy = false, false
 		if err != nil {
 			o.cfg.Log.Warn("cannot read changes for a neighbour; will try again", "error", err)
 		}
@@ -264,7 +266,8 @@ type holding struct{ have, tailFrom clock.Seq }
 // streamsFrom is where the tail could take over from runs that begin at some change. It may hold changes that it
 // will not stream. A neighbour that was left to it for those would have to ask for each run in turn.
 func (o *server) streamsFrom(w *writerState, at clock.Seq) clock.Seq {
-	if span, inTail := w.spanAfter(at); inTail && !o.fitsLive(w, span) {
+	wouldChoke := func(s *subscription) bool { return s.state == packing && o.wouldChoke(s) }
+	if span, inTail := w.spanAfter(at); inTail && !o.fitsLive(w, span) || slices.ContainsFunc(w.subscriptions, wouldChoke) {
 		return w.have
 	}
 	if o.hasBurst(w) {

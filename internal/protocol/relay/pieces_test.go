@@ -317,3 +317,21 @@ func TestABacklogInManySmallRunsIsPackedInFewJobs(t *testing.T) {
 		t.Errorf("%d jobs packed %d runs", jobs, runs)
 	}
 }
+
+// A straggler is not streamed a heavy gap either, so the tail cannot take over from the first run.
+func TestRunsArePackedAheadForAStraggler(t *testing.T) {
+	t.Parallel()
+	const roundTrip, changes = time.Second, 40
+	s := newSwarm(t, 1, 2, simnet.Path{Delay: roundTrip / 2}, sizes{})
+	writer, straggler := s.nodes[0], s.nodes[1]
+	writer.piece = 2
+	for range changes {
+		writer.Publish([]crdt.Span{writer.blob(1, 4000)})
+	}
+	straggler.SetStraggling(true)
+	straggler.join(writer)
+	s.await(s.nodes, changes/2*roundTrip)
+	if straggler.Stats().RunsIn == 0 {
+		t.Error("the changes were streamed")
+	}
+}

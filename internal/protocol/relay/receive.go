@@ -20,6 +20,7 @@ type receiver struct {
 	inbox     inbox
 	unpacker  unpacker
 	crowd     crowd
+	cargo     cargo
 	remainder remainder
 	// abandoned has the runs that were bad or never ended, and until when that counts.
 	abandoned map[runName]time.Time

@@ -3,12 +3,13 @@ package relay
 import (
 	"slices"
 
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 	"github.com/tidewater-freight/tideline/internal/protocol/transfer"
 )
 
 // A run may need longer than its link ever lasts, and shows nothing until it is whole. So it outlasts any outage at both ends.
 // Its holder keeps it for the neighbours that had begun on it, and each of those keeps the pieces that it has. Only a lack
-// of memory, or an epoch, takes either away. See journal 671.
+// of memory, or an epoch, takes either away. Those pieces outlast a restart too. See journals 671 and 870.
 
 // A run of up to fewPieces is not worth keeping for a neighbour: it comes in one round trip.
 const fewPieces = 4
@@ -27,13 +28,52 @@ func (in *receiver) putAside(u *run) {
 		in.abandon(u)
 		return
 	}
-	kept := &remnant{u.runName, slices.Clone(u.pieces), u.bytes, u.suppliers}
-	if u.missing == 0 { // it waited in vain for an earlier run. Only a piece that is wanted can begin it again
-		kept.bytes -= len(kept.pieces[0].Body)
-		kept.pieces[0] = transfer.Blob{}
-	}
-	in.remnants = append(in.remnants, kept)
+	in.keep(&remnant{u.runName, slices.Clone(u.pieces), u.bytes, u.suppliers})
 	in.dropRun(u)
+}
+
+func (in *receiver) keep(r *remnant) {
+	if r.bytes == r.size { // it waited in vain for an earlier run. Only a piece that is wanted can begin it again
+		r.bytes -= len(r.pieces[0].Body)
+		r.pieces[0] = transfer.Blob{}
+	}
+	in.remnants = append(in.remnants, r)
+}
+
+// unfinished is for the [resume.Disk].
+func (in *receiver) unfinished() (all []resume.Unfinished) {
+	add := func(name runName, pieces []transfer.Blob) {
+		if len(pieces) > fewPieces {
+			all = append(all, resume.Unfinished{Name: name.encode(), Parts: len(pieces), Part: func(i int) string { return pieces[i].Body }})
+		}
+	}
+	for _, u := range slices.Concat(in.runs.all, in.cargo.runs) {
+		isWaiting := u.state == downloading || u.state == downloaded
+		if isWaiting && !u.unproven {
+			add(u.runName, u.pieces)
+		}
+	}
+	for _, r := range in.remnants {
+		add(r.runName, r.pieces)
+	}
+	return all
+}
+
+// recoverRemnants takes over what the last process had of runs.
+func (in *receiver) recoverRemnants() {
+	for _, found := range in.transfer.Disk.Register(resume.Runs, in.unfinished) {
+		name, err := decodeRunName(found.Name)
+		if err != nil {
+			continue
+		}
+		r := &remnant{runName: name, pieces: make([]transfer.Blob, name.pieceCount())}
+		for i := range r.pieces {
+			if body := found.Parts[i]; len(body) == min(name.pieceBytes, name.size-i*name.pieceBytes) {
+				r.pieces[i], r.bytes = transfer.NewBlob(body), r.bytes+len(body)
+			}
+		}
+		in.keep(r)
+	}
 }
 
 func (in *receiver) remnantOf(name runName) *remnant {
@@ -85,7 +125,7 @@ func (in *receiver) trimRemnants() {
 	in.remnants = slices.DeleteFunc(in.remnants, func(r *remnant) bool {
 		i++
 		w := in.byWriter[r.writer]
-		isUseless := r.to <= in.cut[r.writer] || w != nil && r.to <= w.have || !in.canRead(r.runName)
+		isUseless := r.to <= in.cut[r.writer] || w != nil && r.to <= w.have || 0 < r.keysOf && r.keysOf < in.epoch.Number
 		if !isUseless && (bytes <= in.workingBytes() || i == newest) {
 			return false
 		}

@@ -118,12 +118,21 @@ const runOverheadBytes = 1 << 10
 func (c *shared) workingBytes() int { return max(c.cfg.RunBytes, leastWorkingBytes) }
 
 func (c *shared) openRun(name runName) *run {
+	u := c.newRun(name)
+	c.listRun(u)
+	return u
+}
+
+func (c *shared) newRun(name runName) *run {
 	u := &run{runName: name, c: c, writer: c.writer(name.writer), usedAt: c.host.Now()}
 	u.set = c.transfer.Open(host.TopicRelay, name.encode(), u)
 	u.set.PieceBytes = min(name.pieceBytes, name.size)
+	return u
+}
+
+func (c *shared) listRun(u *run) {
 	u.writer.runs = append(u.writer.runs, u)
 	c.runs.all = append(c.runs.all, u)
-	return u
 }
 
 func (c *shared) dropRun(u *run) {
@@ -201,8 +210,8 @@ func (u *run) isOfUseTo(p *peer) bool {
 	return u.c.mayOffer(p) && (u.suits(at) || at < u.from)
 }
 
-// offer tells a neighbour of the run, if it may want it. Only a neighbour on this epoch
-// heeds that, so no run ever reaches a node that is on an earlier epoch than its packer was.
+// offer tells a neighbour of the run, if it may want it. One that is behind may at most carry
+// it, so no run is ever applied on an earlier epoch than its packer was on.
 func (u *run) offer(p *peer) {
 	if u.bytes > 0 && !u.unproven && u.isOfUseTo(p) && !u.set.Told(p.link) {
 		u.set.Tell(p.link)
@@ -210,6 +219,10 @@ func (u *run) offer(p *peer) {
 }
 
 func (u *run) offerToAll() {
+	if u.isCarried {
+		u.offerCarried()
+		return
+	}
 	for _, p := range u.c.peers {
 		u.offer(p)
 	}

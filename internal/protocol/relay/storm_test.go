@@ -209,7 +209,7 @@ func (d *stormDepot) Tick() {
 		}
 	}
 	if done := time.Duration(len(d.built)); done > 0 && !d.MaySendRuns() {
-		d.ExpectSwap(d.mesh.Newest(), (d.storm.since()-d.metAt)*(time.Duration(stormRanges/d.storm.shrink)-done)/done, d.mesh.RoundTrip())
+		d.ExpectSwap(d.mesh.Newest(), clock.Vector{}, (d.storm.since()-d.metAt)*(time.Duration(stormRanges/d.storm.shrink)-done)/done, d.mesh.RoundTrip())
 	}
 	d.node.Tick()
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"iter"
+	"slices"
 	"sort"
 	"time"
 	"unsafe"
@@ -18,17 +19,23 @@ import (
 // It holds most of a million spans, of which only the newest are ever likely to be
 // read. So each writer's spans lie end to end in pages, with no pointer or index
 // entry of their own, and all but its last two pages are compressed. When the tail
-// is full, the oldest page goes.
+// is full, the oldest page goes, unless it is pinned.
+//
+// Pinned pages are then spared, in room of their own. If they took the others' room, those writers' subscribers would lapse and need
+// runs, which pin in turn. A swarm could stay in that state, with cuts that few nodes can fold. See journal 850.
 type tail struct {
-	queue             []*writerState // lists a writer once for each of its pages, oldest first
+	queue             []*writerState // lists a writer once for each page that has not been spared, oldest first
 	bytes, limitBytes int
-	opened            uint64 // pages
+	spared            []*writerState // that have such pages, each once
+	sparedBytes       int            // a part of bytes
+	opened            uint64         // pages
 	scratch           []byte
 }
 
 // history is one writer's part of the tail.
 type history struct {
-	pages []*page
+	pages  []*page
+	spared int // the first so many
 	// The changes beyond pinnedFrom are kept until pinnedUntil, if there is any room.
 	pinnedFrom  clock.Seq
 	pinnedUntil time.Time
@@ -52,7 +59,7 @@ func (p *page) size() int { return cap(p.data) + pageOverheadBytes }
 
 func (t *tail) add(w *writerState, span crdt.Span, now time.Time) {
 	fullBytes := min(pageBytes, t.limitBytes/16)
-	if len(w.pages) == 0 || len(w.lastPage().data)+len(span.Rows) > fullBytes {
+	if len(w.pages) == w.spared || len(w.lastPage().data)+len(span.Rows) > fullBytes {
 		t.openPage(w)
 	} else {
 		w.lastPage().grown = true
@@ -73,7 +80,7 @@ func (w *writerState) lastPage() *page { return w.pages[len(w.pages)-1] }
 func (t *tail) openPage(w *writerState) {
 	t.opened++
 	p := &page{serial: t.opened}
-	if n := len(w.pages); n >= 2 {
+	if n := len(w.pages); n >= w.spared+2 {
 		t.compress(w.pages[n-2])
 		p.data = make([]byte, 0, min(pageBytes, t.limitBytes/16)) // a busy writer, which will fill it
 	}
@@ -94,31 +101,51 @@ func (t *tail) compress(p *page) {
 	t.bytes += p.size()
 }
 
-// trim drops old pages while the tail is over its limit. Pinned pages may take it half
-// as far again; it passes over a few of them at each call, to get at the others.
+// trim drops or spares old pages while the tail is over its limit. Those that are spared may take half as much again.
 func (t *tail) trim(now time.Time) {
-	hardLimit := t.limitBytes + max(t.limitBytes/2, leastWorkingBytes)
-	for passed := 0; t.bytes > t.limitBytes && passed < 4; {
+	for t.bytes-t.sparedBytes > t.limitBytes {
 		w := t.queue[0]
 		t.queue[0] = nil
 		t.queue = t.queue[1:]
-		p := w.pages[0]
-		isPinned := p.to > w.pinnedFrom && now.Before(w.pinnedUntil) && t.bytes <= hardLimit
-		// A slow writer's only page may be old and still hold its newest span.
-		isFresh := p.grown && len(w.pages) == 1
-		p.grown = false
+		p := w.pages[w.spared]
 		switch {
-		case isPinned:
-			passed++
-			fallthrough
-		case isFresh:
-			t.queue = append(t.queue, w)
+		case p.grown && p == w.lastPage(): // a slow writer's only page may be old and still hold its newest span
+			p.grown, t.queue = false, append(t.queue, w)
+		case p.to > w.pinnedFrom && now.Before(w.pinnedUntil):
+			t.spare(w, p)
 		default:
-			w.pages[0] = nil
-			w.pages = w.pages[1:]
-			t.bytes -= p.size()
+			t.dropSpared(w)
+			t.dropOldest(w)
 		}
 	}
+	// All of one writer's go together, since a neighbour that lacks the first needs a run in any case.
+	for len(t.spared) > 0 && (t.sparedBytes > max(t.limitBytes/2, leastWorkingBytes) || !now.Before(t.spared[0].pinnedUntil)) {
+		t.dropSpared(t.spared[0])
+	}
+}
+
+func (t *tail) spare(w *writerState, p *page) {
+	t.compress(p)
+	if w.spared++; w.spared == 1 {
+		t.spared = append(t.spared, w)
+	}
+	t.sparedBytes += p.size()
+}
+
+func (t *tail) dropSpared(w *writerState) {
+	if w.spared > 0 {
+		t.spared = slices.DeleteFunc(t.spared, func(other *writerState) bool { return other == w })
+	}
+	for ; w.spared > 0; w.spared-- {
+		t.sparedBytes -= w.pages[0].size()
+		t.dropOldest(w)
+	}
+}
+
+func (t *tail) dropOldest(w *writerState) {
+	t.bytes -= w.pages[0].size()
+	w.pages[0] = nil
+	w.pages = w.pages[1:]
 }
 
 // pinTail keeps the changes beyond from for a while. A neighbour that is getting
@@ -131,8 +158,8 @@ func (w *writerState) pinTail(from clock.Seq, now time.Time) {
 }
 
 func (t *tail) clear() {
-	for _, w := range t.queue {
-		w.pages = nil
+	for _, w := range slices.Concat(t.queue, t.spared) {
+		w.pages, w.spared = nil, 0
 	}
 	*t = tail{limitBytes: t.limitBytes, opened: t.opened}
 }

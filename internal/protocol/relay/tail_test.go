@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/lab/codectest"
+	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 // fill has that many writers take turns at random, and returns all that each wrote.
@@ -86,5 +88,35 @@ func BenchmarkTail(b *testing.B) {
 		runtime.ReadMemStats(&after)
 		b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/changes, "heap-B/change")
 		b.ReportMetric(float64(kept.bytes)/changes, "counted-B/change")
+	}
+}
+
+// A run pins its writer's tail wherever it passes. If pinned pages pushed out the other writers' newest, those
+// would need runs too, which would pin them in turn. A node that took such a run could not fold a cut within it.
+func TestRunsForANodeThatLagsCostTheOthersNoLiveChanges(t *testing.T) {
+	t.Parallel()
+	const size = 12
+	s := newSwarm(t, 1, size, simnet.Path{Delay: 45 * time.Millisecond}, sizes{TailBytes: size * defaultTailBytes / 1000})
+	s.rings(3, s.nodes)
+	level, slow := s.nodes[:size*2/3], s.nodes[size*2/3:]
+	s.load(s.nodes, 100)
+	s.Run(5 * time.Second)
+	for _, n := range slow {
+		n.refuse = errors.New("it has no time")
+	}
+	s.Run(45 * time.Second)
+	for _, n := range slow {
+		n.refuse = nil
+	}
+	s.Run(60 * time.Second)
+	s.await(s.nodes, 20*time.Second)
+	t.Logf("%d scans", s.sum(func(s Stats) uint64 { return s.Scans }))
+	if runs := slow[0].Stats().RunsIn; runs == 0 {
+		t.Error("the node that lagged needed no run")
+	}
+	for _, n := range level {
+		if runs := n.Stats().RunsIn; runs > 0 {
+			t.Errorf("%s never lagged, and took %d runs", n.Name, runs)
+		}
 	}
 }

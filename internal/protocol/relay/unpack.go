@@ -30,8 +30,9 @@ type unpacker struct {
 
 // unpackable is a run in the unpacker's queue.
 type unpackable struct {
-	run     *run
-	inPlace bool // see [codec.IsInPlace]
+	run      *run
+	queuedAt time.Time
+	inPlace  bool // see [codec.IsInPlace]
 	// packed is its pieces joined, and whole is that with its keys spelt out. They are empty until it is prepared.
 	packed, whole string
 	// These are set once it has been unpacked, or the store has ingested it.
@@ -51,7 +52,8 @@ func (in *receiver) enqueue(w *writerState) {
 		if u.state == downloaded {
 			u.state = queued
 			u.chosen = true
-			in.unpacker.queue = append(in.unpacker.queue, &unpackable{run: u, inPlace: u.keysOf != 0 && codec.IsInPlace(u.pieces[0].Body)})
+			next := &unpackable{run: u, queuedAt: in.host.Now(), inPlace: u.keysOf != 0 && codec.IsInPlace(u.pieces[0].Body)}
+			in.unpacker.queue = append(in.unpacker.queue, next)
 			in.unpacker.queuedBytes += u.size
 		}
 		w.becomeUnpacking()

@@ -25,7 +25,8 @@ type writerState struct {
 
 	// What can be served without a scan.
 	history
-	runs []*run // with those that are on offer, or on their way in
+	runs    []*run // with those that are on offer, or on their way in
+	carried []*run // for the next epoch, and in no other list but [cargo.runs]
 	// sequels are where runs that were packed here ended early, the longest waiting first. Neighbours that are far apart each have one.
 	sequels []clock.Seq
 	// A run that begins before spellUpTo is not abridged.
@@ -88,6 +89,8 @@ type peer struct {
 	subscriptions []*subscription
 
 	approach
+	// offers are of runs for a later epoch than this node's.
+	offers []runName
 	straggler
 
 	// Its reports.
@@ -220,7 +223,7 @@ func (c *shared) retireIdleWriters() {
 		return s.state != unsubscribed || s.isNamed || s.isPending || s.number != 0
 	}
 	c.writers = slices.DeleteFunc(c.writers, func(w *writerState) bool {
-		if w.have > c.cut[w.id] || w.isBehind || w.awaitsOffer || len(w.runs) > 0 {
+		if w.have > c.cut[w.id] || w.isBehind || w.awaitsOffer || len(w.runs)+len(w.carried) > 0 {
 			return false
 		}
 		w.becomeIdle()

@@ -1,6 +1,7 @@
-// Package resume lets a long message go on from where its link failed. On a thin link that often fails, it might otherwise never arrive.
+// Package resume lets a long transfer go on from where it stopped. On a thin link that often fails, it might otherwise never arrive.
 //
-// The receiver keeps what it has, and gives its [Point] on the next link. If the sender's next message begins with those bytes, it leaves them out.
+// The receiver keeps what it has, and the [Disk] keeps that through a restart. If the transfer is one long message, the receiver
+// gives its [Point] on the next link. If the sender's next message begins with those bytes, it leaves them out.
 package resume
 
 import (
@@ -19,6 +20,9 @@ func At(received []byte) Point {
 	}
 	return Point{uint64(len(received)), xxh3.Hash(received)}
 }
+
+// Bytes is how much the receiver has.
+func (p Point) Bytes() uint64 { return p.bytes }
 
 // Rest returns what the receiver lacks of a message, which is never nothing, and whether that is less than all.
 func (p Point) Rest(message string) (rest string, resumes bool) {
@@ -42,4 +46,29 @@ func Read(r *wire.Reader) (p Point) {
 		p.sum = r.Uint64()
 	}
 	return p
+}
+
+// The start of a message is saved in chunks. What is short of one is not.
+const chunkBytes = 4 << 10
+
+// Start lists the start of a message for a [Disk], unless it is too short. The label is for its owner.
+func Start(label string, received []byte) []Unfinished {
+	if len(received) < chunkBytes {
+		return nil
+	}
+	return []Unfinished{{
+		Name:  string(wire.AppendUint64(nil, xxh3.Hash(received[:chunkBytes]))) + label,
+		Parts: len(received) / chunkBytes,
+		Part:  func(i int) string { return string(received[i*chunkBytes:][:chunkBytes]) },
+	}}
+}
+
+// Start is the inverse of the function. It stops at the first chunk that has been lost.
+func (f Found) Start() (label string, received []byte) {
+	for i := 0; f.Parts[i] != ""; i++ {
+		received = append(received, f.Parts[i]...)
+	}
+	in := wire.NewReader(f.Name)
+	in.Uint64()
+	return in.Rest(), received
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
@@ -25,7 +26,7 @@ type Sink struct {
 }
 
 // Position implements [leaf.Sink].
-func (s Sink) Position() []byte {
+func (s Sink) Position(host.Peer) []byte {
 	id, manifest := s.Store.Epoch()
 	p := position{epoch: id, writer: s.Store.Writer()}
 	if manifest != nil {

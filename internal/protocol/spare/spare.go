@@ -33,6 +33,8 @@ const (
 	maxFetches = 8
 	// patiences is how many times its patience a node waits for the slowest depot.
 	patiences = 10
+	// yieldPatiences of those may pass before a node that is rushed fetches its copy. They are added to the wait.
+	yieldPatiences = 2
 )
 
 // Node is the rest of the node.
@@ -46,6 +48,8 @@ type Node struct {
 	Ask func(depot string, ids []segment.ID, done func(answer string))
 	// Fetch gets a segment from a neighbour, and checks it.
 	Fetch func(depot string, id segment.ID, done func([]byte, error))
+	// Rushed says that the node's core and link have more pressing work, or its neighbours' have.
+	Rushed func() bool
 	// Run does work for the disk, one job at a time. Done may be nil.
 	Run func(what string, work func(context.Context) error, done func(error))
 }
@@ -71,6 +75,7 @@ type Spares struct {
 	neighbours []string
 	links      map[string]*link
 	fetches    int
+	yields     bool // as of the last [Spares.Tend]
 	// refusedUntil follows a copy that could not be stored. Till then the node fetches none, and nobody waits for it.
 	refusedUntil time.Time
 	upkeep
@@ -128,6 +133,7 @@ func (s *Spares) Tend(neighbours []string, current bool) {
 	}
 	s.neighbours = neighbours
 	maps.DeleteFunc(s.links, func(_ string, l *link) bool { return !l.asking && !l.fetching && s.host.Now().After(l.askAt) })
+	s.yields = len(s.open) > 0 && s.Rushed()
 	for i := 0; i < len(neighbours) && len(s.open) > 0; i++ {
 		depot := neighbours[i]
 		if s.links[depot] == nil {
@@ -148,12 +154,17 @@ func (s *Spares) least(p *progress) byte {
 	return least
 }
 
+// putsOff reports that a new draft must wait. After a homecoming, every depot's come at once: as many bytes as the epoch itself took. See journal 842.
+func (s *Spares) putsOff(p *progress) bool {
+	return s.yields && p.Draft && s.host.Now().Sub(p.since) < yieldPatiences*s.Patience
+}
+
 func (s *Spares) refuses() bool { return s.host.Now().Before(s.refusedUntil) }
 
 // Reached reports that all depots in touch, of a swarm of so many, have a draft or have no room for it. So it does once they have had long enough.
 func (s *Spares) Reached(id segment.ID, depots int) bool {
 	p := s.byID[id]
-	return p != nil && (int(s.least(p)) >= min(depots-len(s.neighbours), maxHops) || s.host.Now().Sub(p.since) >= patiences*s.Patience)
+	return p != nil && (int(s.least(p)) >= min(depots-len(s.neighbours), maxHops) || s.host.Now().Sub(p.since) >= (patiences+yieldPatiences)*s.Patience)
 }
 
 // MayCome reports that a segment which no holder has is here as a spare, or may yet come as one.
@@ -190,7 +201,7 @@ func (s *Spares) ask(depot string, l *link) {
 	var asked []*progress
 	for _, p := range s.open {
 		w := p.said[depot]
-		if !now.Before(w.next) && (!p.has && w.answer&hasBit == 0 || (p.has || s.refuses()) && p.Draft && w.answer&^hasBit < maxHops) {
+		if !now.Before(w.next) && !s.putsOff(p) && (!p.has && w.answer&hasBit == 0 || (p.has || s.refuses()) && p.Draft && w.answer&^hasBit < maxHops) {
 			asked = append(asked, p)
 		}
 	}
@@ -227,7 +238,7 @@ func (s *Spares) fetch(depot string, l *link) {
 		return
 	}
 	i := slices.IndexFunc(s.open, func(p *progress) bool {
-		return !p.has && !p.fetching && p.said[depot].answer&hasBit != 0 && !s.Awaits(p.ID)
+		return !p.has && !p.fetching && p.said[depot].answer&hasBit != 0 && !s.putsOff(p) && !s.Awaits(p.ID)
 	})
 	if i < 0 {
 		return

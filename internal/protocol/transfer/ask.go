@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A request commits this node to one source, so it is made as late as possible: only
@@ -105,9 +107,8 @@ func (s *Set) goesBefore(other *Set) bool {
 // sizeClass grows by one for each sixteen times as many pieces still to be begun.
 func (s *Set) sizeClass() int { return bits.Len(uint(s.wanted.count()>>1)) / 4 }
 
-// rarestPiece picks a wanted piece that the link offers and few others do. It starts
-// looking at random, so that downloaders draw different pieces from one seeder.
-// But an urgent set's first piece goes first: it describes the others.
+// rarestPiece picks a wanted piece that the link offers and few others do. But an
+// urgent set's first piece goes first: it describes the others. Then come those that are on their way already.
 func (t *Transfer) rarestPiece(m *member) (best int, ok bool) {
 	s := m.set
 	if s.wanted.empty() {
@@ -116,9 +117,14 @@ func (t *Transfer) rarestPiece(m *member) (best int, ok bool) {
 	if s.Urgent && s.wanted.contains(0) && m.offers(0) {
 		return 0, true
 	}
+	for _, p := range m.volunteered {
+		if s.wanted.contains(p.Index) && s.bases[p.Index] == p.Base && m.offers(p.Index) {
+			return p.Index, true
+		}
+	}
 	fewest := math.MaxInt
 	compared := 0
-	for index := range s.wanted.from(s.wanted.randomMember(t.host.Rand()), m.mask()) {
+	for index := range s.wanted.from(m.firstToTry(), m.mask()) {
 		if m.lacks.contains(index) {
 			continue
 		}
@@ -138,6 +144,16 @@ func (t *Transfer) rarestPiece(m *member) (best int, ok bool) {
 		}
 	}
 	return best, compared > 0
+}
+
+// firstToTry is usually random, so that downloaders draw different pieces from one seeder. But where seeders are
+// many, and the majority, their work is scarcer than their pieces, if they must make each. Then all start at a place that goes
+// by the seeder's name, and it makes a piece once for several of them. See journal 832.
+func (m *member) firstToTry() int {
+	if s := m.set; s.MadeOnDemand && m.held.all && s.Seeders() > max(len(s.members)/2, fewSeeders) {
+		return int(xxh3.HashString(m.link.depot) % uint64(s.span))
+	}
+	return m.set.wanted.randomMember(m.set.t.host.Rand())
 }
 
 // moveOverdue takes a request from a link that is far slower than this one.

@@ -19,10 +19,11 @@ import (
 type download struct {
 	set   *Set
 	piece Piece
+	// wantedAs is the base that it had before [Set.Form].
+	wantedAs uint64
 	// origin sent the first block. Until one has, it is nil and the size is unknown.
 	origin *link
-	size   int
-	sum    uint64
+	content
 
 	// Invariant: each block is in exactly one of these three.
 	unasked  []int // offsets
@@ -35,6 +36,7 @@ type download struct {
 	// helped says that some block came from another link than the origin. If the
 	// piece then fails its checksum, it is fetched again solo to learn whose fault that is.
 	helped, solo bool
+	isResumed    bool // it has taken up a [remnant]
 }
 
 // request is a block that a link has been asked for.
@@ -55,7 +57,10 @@ type request struct {
 }
 
 func (s *Set) begin(index int) *download {
-	d := &download{set: s, piece: Piece{index, s.bases[index]}, unasked: []int{0}}
+	d := &download{set: s, piece: Piece{index, s.bases[index]}, wantedAs: s.bases[index], unasked: []int{0}}
+	if s.Form != nil {
+		d.piece.Base = s.Form(d.piece)
+	}
 	s.wanted.remove(index)
 	delete(s.bases, index)
 	s.downloads = append(s.downloads, d)
@@ -92,7 +97,9 @@ func (d *download) request(l *link, offset int) *request {
 	l.requests = append(l.requests, q)
 	d.requests = append(d.requests, q)
 	d.claim(offset)
-	d.set.post(l, message{kind: kindRequest, piece: d.piece, offset: offset, length: t.blockBytes, sum: d.sum})
+	if !d.set.memberOn(l).takeVolunteered(d.piece, offset) {
+		d.set.post(l, message{kind: kindRequest, piece: d.piece, offset: offset, length: t.blockBytes, sum: d.sum})
+	}
 	return q
 }
 
@@ -179,18 +186,20 @@ func (d *download) requestAt(offset int) *request {
 
 // end forgets the download, finished or not.
 func (d *download) end() {
+	d.putAside()
 	for len(d.requests) > 0 {
 		d.requests[0].cancel()
 	}
 	d.set.downloads = slices.DeleteFunc(d.set.downloads, func(other *download) bool { return other == d })
 }
 
-// restart drops all that has come.
+// restart asks for a first block again, of whichever copy.
 func (d *download) restart() {
+	d.putAside()
 	for len(d.requests) > 0 {
 		d.requests[0].cancel()
 	}
-	*d = download{set: d.set, piece: d.piece, solo: d.solo, restarts: min(d.restarts+1, 10), unasked: []int{0}}
+	*d = download{set: d.set, piece: d.piece, wantedAs: d.wantedAs, solo: d.solo, restarts: min(d.restarts+1, 10), unasked: []int{0}}
 }
 
 func (t *Transfer) receiveLack(l *link, s *Set, lack *message) {
@@ -231,7 +240,7 @@ func (t *Transfer) receiveBlock(l *link, topic host.Topic, s *Set, block *messag
 	now := t.host.Now()
 	t.inflow.Add(len(block.data))
 	if !l.isLocal {
-		t.downlink.charge(len(block.data))
+		t.downlink.noteBlock(len(block.data))
 	}
 	l.heardAt = now
 	d := s.downloadFor(block)
@@ -310,6 +319,9 @@ func (d *download) store(from *link, block *message, now time.Time) {
 		d.blocks = make([]string, d.size/blockBytes+1)
 		for offset := blockBytes; offset < d.size; offset += blockBytes {
 			d.unasked = append(d.unasked, offset)
+		}
+		if !d.solo {
+			d.resume()
 		}
 		s.PieceBytes += (d.size - s.PieceBytes) / 4
 		if !s.Urgent || d.piece.Index > 0 { // that one describes the others, and is not like them

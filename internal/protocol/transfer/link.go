@@ -32,9 +32,10 @@ type link struct {
 	window       int       // bytes
 	heardAt      time.Time // when a request was last answered, or the first fell due
 	// askedInVainAt is when it last had room, and nothing to be asked for. Ticks pass it over for a while then.
-	askedInVainAt time.Time
-	awaitsPong    bool
-	pingedAt      time.Time
+	askedInVainAt  time.Time
+	awaitsPong     bool
+	hasVolunteered bool // see [Transfer.HasJustVolunteered]
+	pingedAt       time.Time
 	// pings has, for each that is unanswered, the flight that it follows, or nil if it times the link.
 	pings []*flight
 	// roundTrip is zero until it has been measured, and leastTrip is the lowest that it has been.

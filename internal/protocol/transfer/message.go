@@ -27,6 +27,7 @@ const (
 	kindPong
 	kindCancelled // it had not sent that block, and will not
 	kindBlock     // in a frame of its own
+	kindVolunteer // it will answer as if it had been asked for that block; from protocol 12 on
 )
 
 // message is any message. Each kind uses only some of the fields.
@@ -38,7 +39,7 @@ type message struct {
 	all     bool  // have
 	indexes []int // have
 
-	piece  Piece // request, cancel, cancelled, lack and block
+	piece  Piece // request, cancel, cancelled, lack, volunteer and block
 	offset int   // the same
 	length int   // request
 	// sum is the whole piece's checksum. In a request it names the copy that
@@ -110,9 +111,9 @@ func readMessage(in *wire.Reader) (m message) {
 	m.piece.Base = in.Uvarint()
 	m.offset = readAtMost(in, maxPieceBytes)
 	switch m.kind {
-	case kindCancel, kindCancelled, kindLack:
+	case kindCancel, kindCancelled, kindLack, kindVolunteer:
 	case kindRequest:
-		m.length = readAtMost(in, maxBlockBytes)
+		m.length = readAtMost(in, MaxBlockBytes)
 		if m.offset > 0 {
 			m.sum = in.Uint64()
 		}

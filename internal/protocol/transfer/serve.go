@@ -166,6 +166,7 @@ func (t *Transfer) sendBlock(l *link, q queued) (bytes int) {
 		t.flush(l)
 	}
 	s := t.sets[q.set]
+	s.memberOn(l).noteServing(q, t.host.Now())
 	if l.runs.queue.Share = l.share; s != nil && s.firstSent != nil {
 		l.runs.queue.Share = 1
 	}

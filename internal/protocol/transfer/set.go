@@ -62,6 +62,8 @@ type setKey struct {
 type Set struct {
 	// Urgent sets are asked for first, and sent as [uplink.Epochs].
 	Urgent bool
+	// MadeOnDemand says that a piece costs its holder work, unless it has lately given it to another.
+	MadeOnDemand bool
 	// SeedersOnly has nothing asked of peers that hold only part of the set.
 	SeedersOnly bool
 	// Clogs has it rationed like a large set, however small it is, since the uplink is known to be full.
@@ -69,6 +71,8 @@ type Set struct {
 	// PieceBytes is what a piece is expected to come to. The keeper may set it, and
 	// it then follows the pieces that arrive.
 	PieceBytes int
+	// Form, if set, may choose another base for a wanted piece, just as that is begun.
+	Form func(Piece) (base uint64)
 
 	t       *Transfer
 	key     setKey
@@ -82,6 +86,7 @@ type Set struct {
 	// wanted has the pieces that have yet to be begun, and bases their forms, where not zero.
 	wanted bitset
 	bases  map[int]uint64
+	span   int // beyond any that has been wanted
 	// downloads are the pieces that have been begun. Invariant: none of them is in wanted.
 	downloads     []*download
 	begun         bool // some piece has been, since it was opened
@@ -193,6 +198,9 @@ func (s *Set) Have(index int) {
 	}
 }
 
+// Has reports whether a piece is on offer.
+func (s *Set) Has(index int) bool { return s.held.contains(index) }
+
 // HaveAll offers every piece.
 func (s *Set) HaveAll() {
 	if s.held.all {
@@ -231,11 +239,12 @@ func (s *Set) HaveNothing() {
 
 // Want asks for a piece, in place of any other form of it.
 func (s *Set) Want(p Piece) {
-	if d := s.download(p.Index); d != nil && d.piece == p {
+	if d := s.download(p.Index); d != nil && d.wantedAs == p.Base {
 		return
 	}
 	s.Unwant(p.Index)
 	s.wanted.add(p.Index)
+	s.span = max(s.span, p.Index+1)
 	if p.Base != 0 {
 		if s.bases == nil {
 			s.bases = map[int]uint64{}

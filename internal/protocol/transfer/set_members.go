@@ -30,6 +30,9 @@ type member struct {
 	lacks   bitset
 	retryAt time.Time
 	listed  bool // in link.useful
+	serving []serving
+	// volunteered has the pieces whose first blocks the peer is sending unasked, until they come or are requested.
+	volunteered []Piece
 }
 
 func (m *member) offers(index int) bool {

@@ -36,21 +36,24 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/protocol/resume"
 	"github.com/tidewater-freight/tideline/internal/protocol/uplink"
 )
 
 // Config describes the node.
 type Config struct {
-	// UplinkBytesPerSec paces blocks. At zero, only the links' queues do.
+	// UplinkBytesPerSec paces blocks. At zero, what the host finds does.
 	UplinkBytesPerSec int64
-	// DownlinkBytesPerSec paces requests. At zero, only the links' windows do.
+	// DownlinkBytesPerSec paces requests. At zero, what the host finds does.
 	DownlinkBytesPerSec int64
 	// BlockBytes is the most that is asked for at once. Zero takes about 25 ms of the uplink.
 	BlockBytes int
 	// ShortQueues asks less of a slow link at a time, so that small frames cross it sooner. It is off because it leaves
 	// part of the link idle, and at worst over half. Only a leaf turns it on. See journal/273-urgent-prefixes.md.
 	ShortQueues bool
-	Log         *slog.Logger
+	// Disk, if set, keeps unfinished transfers through a restart.
+	Disk *resume.Disk
+	Log  *slog.Logger
 }
 
 // Protocol is a user of the scheduler. Its sets travel under its own topic.
@@ -64,6 +67,7 @@ type Protocol interface {
 type Transfer struct {
 	Uplink   *uplink.Uplink
 	Suspects *Suspects
+	Disk     *resume.Disk
 
 	host        host.Host
 	blockBytes  int
@@ -87,6 +91,7 @@ type Transfer struct {
 	duplicates int
 	seeded     []*Set // made here, and perhaps with pieces that nobody has been given
 	gauge      gauge
+	remnants   []*remnant // oldest first
 }
 
 // Traffic counts one protocol's bytes since the start.
@@ -103,9 +108,10 @@ func New(h host.Host, cfg Config) *Transfer {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	u := uplink.New(h, cfg.UplinkBytesPerSec)
-	blockBytes := min(cmp.Or(cfg.BlockBytes, u.PieceBytes()), maxBlockBytes)
-	return &Transfer{
+	blockBytes := min(cmp.Or(cfg.BlockBytes, u.PieceBytes()), MaxBlockBytes)
+	t := &Transfer{
 		Uplink:      u,
+		Disk:        cfg.Disk,
 		Suspects:    NewSuspects(h, cfg.Log),
 		host:        h,
 		blockBytes:  blockBytes,
@@ -117,6 +123,10 @@ func New(h host.Host, cfg Config) *Transfer {
 		traffic:     map[host.Topic]*Traffic{},
 		tickedAt:    h.Now(),
 	}
+	for _, found := range t.Disk.Register(resume.Pieces, t.unfinished) {
+		t.recover(found)
+	}
+	return t
 }
 
 // Register names the protocol that owns a topic's sets. It returns that topic's counters.
@@ -208,9 +218,13 @@ func (t *Transfer) handle(l *link, topic host.Topic, m *message, later []message
 		l.receiveCancel(topic, m)
 	case kindCancelled:
 		t.receiveCancelled(l, set, m)
+	case kindVolunteer:
+		set.receiveVolunteer(l, m)
 	case kindLack:
+		set.memberOn(l).takeVolunteered(m.piece, m.offset)
 		t.receiveLack(l, set, m)
 	case kindBlock:
+		set.memberOn(l).takeVolunteered(m.piece, m.offset)
 		t.receiveBlock(l, topic, set, m)
 	case kindPing:
 		l.post(topic, &message{kind: kindPong})
@@ -220,11 +234,13 @@ func (t *Transfer) handle(l *link, topic host.Topic, m *message, later []message
 	return nil
 }
 
-// Tick also ticks the uplink.
+// Tick also ticks the uplink and the disk.
 func (t *Transfer) Tick() {
 	now := t.host.Now()
 	t.inflow.Tick(now.Sub(t.tickedAt))
-	t.downlink.tick(now.Sub(t.tickedAt))
+	t.downlink.tick(now.Sub(t.tickedAt), t.host.Rates().Down, t.inflow.PerSec)
+	t.trimRemnants(now.Sub(t.tickedAt))
+	t.Disk.Tick()
 	t.tickedAt = now
 	t.endFlights(func(f *flight) bool { return now.Sub(f.at) > longestFlight })
 	t.seeded = slices.DeleteFunc(t.seeded, func(s *Set) bool { return s.unsent == 0 })
@@ -266,6 +282,11 @@ func (t *Transfer) Starved() bool { return t.inflow.PerSec < starvedShare*t.Upli
 
 // Inflow is the rate at which blocks are arriving, in bytes a second.
 func (t *Transfer) Inflow() float64 { return t.inflow.PerSec }
+
+// IsAsked reports that a link owes a block.
+func (t *Transfer) IsAsked(id host.Link) bool {
+	return t.link(id) != nil && len(t.link(id).requests) > 0
+}
 
 // IsStalled reports that a link has owed a block for timeout longer than blocks usually take, and sent none.
 func (t *Transfer) IsStalled(id host.Link, timeout time.Duration) bool {

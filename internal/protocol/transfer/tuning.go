@@ -51,10 +51,20 @@ const (
 	// A flight is overtaken when one lands that left overtakenAfter later.
 	overtakenAfter = time.Second
 
+	// A piece of over fewBlocks is worth resuming. Once it has taken slowPiece it is worth finishing for an epoch
+	// that has been overtaken, and worth keeping at a source that has sent it for slowlyServed.
+	fewBlocks, slowPiece, slowlyServed = 4, 8 * time.Second, 2 * time.Second
+	// The blocks of pieces that have been given up are kept up to maxRemnantBytes, and until the node's links have been idle for remnantLife.
+	maxRemnantBytes, remnantLife = 64 << 20, 10 * time.Minute
+	// maxServing is how many pieces a source remembers for each peer.
+	maxServing = 8
+
 	// pingEvery is how often a link is timed while blocks are being asked of it.
 	pingEvery = 2 * time.Second
 	// A link whose sets had nothing to ask for is left alone for restPerSet each, unless it has news.
 	restPerSet, longestRest = 2 * time.Millisecond, 200 * time.Millisecond
+	// A downloader that knows only fewSeeders may be one of a crowd that has yet to meet.
+	fewSeeders = 2
 	// pickAmong is how many of a set's pieces are compared to find a rare one.
 	pickAmong = 64
 
@@ -77,8 +87,11 @@ const (
 	MaxPieces = 1 << 18
 	// maxPieceBytes is the most that a snapshot allows a range, which ends only between documents.
 	maxPieceBytes = 1 << 30
-	maxBlockBytes = 256 << 10
-	maxNameBytes  = 200
+	// MaxBlockBytes bounds a block.
+	MaxBlockBytes = 256 << 10
+	// MaxFirstRequests fill a link's first window, and bound the pieces that are volunteered.
+	MaxFirstRequests = firstWindowBlocks * firstGuessShare
+	maxNameBytes     = 200
 	// maxRequests may be unanswered on a link.
 	maxRequests = 256
 	// maxJoined bounds the sets that a peer has joined on one link.

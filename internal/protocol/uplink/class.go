@@ -14,6 +14,7 @@ const (
 	Runs                 // backlogs
 	Updates              // for leaves
 	Lists                // copies of the values that are kept aside
+	Files                // which no document waits for
 )
 
 // weights says how a contested uplink is divided. Each queue with something to send gets a part in proportion to its
@@ -28,4 +29,5 @@ var weights = [...]float64{
 	Runs:    1,
 	Updates: 0.25,
 	Lists:   0.25,
+	Files:   1.0 / 64,
 }

@@ -13,6 +13,7 @@
 package uplink
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -55,7 +56,8 @@ const (
 // Uplink is one node's upload. It belongs to the loop.
 type Uplink struct {
 	host     host.Host
-	capacity float64 // bytes a second; zero if unknown
+	told     float64 // bytes a second, or zero
+	capacity float64 // that, or else what the host has found; zero if unknown
 	live     Meter   // bytes sent, other than bulk data
 	changes  Meter   // changes that have become available to send
 	credit   float64 // bytes of bulk data that may be sent now
@@ -68,13 +70,15 @@ type Uplink struct {
 	isServing  bool
 }
 
-// New returns an uplink of that capacity. With zero, only the links' own queues and the windows hold bulk data back.
+// New returns an uplink of that capacity. With zero it goes by [host.Host.Rates], and until
+// those are found, only the links' own queues and the windows hold bulk data back.
 func New(h host.Host, bytesPerSec int64) *Uplink {
-	return &Uplink{host: h, capacity: float64(bytesPerSec), tickedAt: h.Now(), rooms: map[host.Link]*room{}}
+	return &Uplink{host: h, told: float64(bytesPerSec), capacity: float64(bytesPerSec), tickedAt: h.Now(), rooms: map[host.Link]*room{}}
 }
 
 // Tick refills the bucket, and measures the links.
 func (u *Uplink) Tick() {
+	u.capacity = cmp.Or(u.told, u.host.Rates().Up)
 	u.sizeRooms()
 	now := u.host.Now()
 	elapsed := now.Sub(u.tickedAt)
@@ -109,8 +113,8 @@ func (u *Uplink) BytesPerSec() float64 {
 	return u.capacity
 }
 
-// KnownBytesPerSec is the capacity, or zero if it is unknown.
-func (u *Uplink) KnownBytesPerSec() float64 { return u.capacity }
+// KnownBytesPerSec is the capacity that the node has been told, or zero.
+func (u *Uplink) KnownBytesPerSec() float64 { return u.told }
 
 // Hold is the time between live frames on a link. A frame costs a hundred bytes
 // and more before its first change, and a system call at each end. The square root

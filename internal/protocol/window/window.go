@@ -19,6 +19,8 @@ const (
 	// It lets a queue of queueFor build up. A link of over fastBytesPerSec loses a packet in most
 	// round trips, which holds up all behind it for one more. So that gets two round trips extra.
 	queueFor, fastBytesPerSec = 250 * time.Millisecond, 24 << 10
+	// With [Window.MostExtra] it gets those in full only once a round trip holds lossyBytes, and in proportion before.
+	lossyBytes = 256 << 10
 	// The best rate is believed for rateLasts. If the best since then is under keptShare of it, a probe must find out why.
 	rateLasts, keptShare = 10 * time.Second, 0.85
 	// A piece is a quarter of the window, between one packet and one TLS record.
@@ -35,6 +37,8 @@ const (
 type Window struct {
 	// Floor, if not zero, may always be on its way. Such a window is never probed.
 	Floor int
+	// MostExtra, if not zero, bounds the queue that is allowed for lost packets. A link then stalls briefly after each.
+	MostExtra time.Duration
 
 	sent, received uint64
 	// marks has the state at each sending, as far as that has yet to be received.
@@ -63,7 +67,9 @@ func (w *Window) bytes() uint64 {
 		return uint64(max(firstBytes, w.Floor))
 	}
 	span := w.leastTrip + queueFor
-	if w.bytesPerSec > fastBytesPerSec || w.isShared {
+	if w.MostExtra > 0 {
+		span += min(w.MostExtra, time.Duration(2*float64(w.leastTrip)*min(1, w.bytesPerSec*w.leastTrip.Seconds()/lossyBytes)))
+	} else if w.bytesPerSec > fastBytesPerSec || w.isShared {
 		span += 2 * w.leastTrip
 	}
 	return uint64(min(max(w.bytesPerSec*span.Seconds(), leastBytes, float64(w.Floor)), mostBytes))
@@ -96,11 +102,14 @@ func (w *Window) Shuts(bytes int) bool {
 }
 
 // PieceBytes is the most to send at once. The receiver must say what it has at least that often, and whenever the window [Window.NeedsReceipt].
-func (w *Window) PieceBytes() int {
+func (w *Window) PieceBytes() int { return w.PieceBytesUpTo(mostPieceBytes) }
+
+// PieceBytesUpTo is that, for an owner whose pieces may be longer than a TLS record.
+func (w *Window) PieceBytesUpTo(most int) int {
 	if w.probing || w.isFresh() {
 		return probeBytes
 	}
-	return int(min(max(w.bytes()/4, leastPieceBytes), mostPieceBytes))
+	return int(min(max(w.bytes()/4, leastPieceBytes), uint64(most)))
 }
 
 // SentBytes counts all that has been sent.

@@ -25,9 +25,11 @@ func (t *Tracker) showOwnWrites(link host.Link, depot string) {
 
 // KnownWritesOf is the last change that this node holds, or has been offered, of each of a depot's writers.
 func (t *Tracker) KnownWritesOf(depot string) clock.Vector {
-	known := t.store.Clock()
-	known.Merge(t.relay.Offers())
-	return t.store.WrittenBy(known, func(name string) bool { return name == depot })
+	known, offers := clock.Vector{}, t.relay.Offers()
+	for _, w := range t.store.WritersNamed(depot) {
+		known.Raise(clock.Dot{Writer: w, Seq: max(t.store.Seq(w), offers[w])})
+	}
+	return known
 }
 
 // MayLack lists the depot's own writers of which a disk may lack changes without being an old one. Damage may have taken

@@ -72,7 +72,7 @@ func (f *Front) shutOut(ctx context.Context, issuer roster.Issuer, decide amendm
 			return "", nil, err
 		}
 		known := clock.Vector{}
-		_, err = f.read(func(v *view.View) error {
+		_, err = f.Read(func(v *view.View) error {
 			tokens, err := f.settingsIn(v, TokenSettings)
 			return cmp.Or(err, eachMaking(v, tokens, func(hash string, made clock.Dot) {
 				if slices.Contains(issuersOf(tokens[hash]), issuer) {

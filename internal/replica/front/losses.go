@@ -10,7 +10,7 @@ import (
 
 // ClearLoss ends the alarm about a loss, on every node. Clearing one twice does no harm.
 func (f *Front) ClearLoss(ctx context.Context, id string) error {
-	_, err := f.read(func(v *view.View) error {
+	_, err := f.Read(func(v *view.View) error {
 		list, err := roster.Read(ctx, v)
 		if err != nil {
 			return err

@@ -13,15 +13,16 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// read runs a query on one view.
-func (f *Front) read(query func(*view.View) error) (api.View, error) {
+// Read runs a query on one view.
+func (f *Front) Read(query func(*view.View) error) (api.View, error) {
 	v, err := f.View()
 	if err != nil {
 		return api.View{}, Problem(err)
 	}
 	defer v.Close()
 	about := f.Describe(v.Epoch())
-	return about, Problem(query(v))
+	err = query(v)
+	return about, Problem(cmp.Or(v.Err(), err))
 }
 
 // View returns what clients may read now. The caller must close it.
@@ -50,7 +51,7 @@ func (f *Front) OwesAny(ctx context.Context) (bool, error) {
 	return v.OwesAny(ctx)
 }
 
-// readIn is read, for a query that must wait its turn. It takes the view only
+// readIn is Read, for a query that must wait its turn. It takes the view only
 // then, so that queries which wait keep no old memtable or snapshot alive.
 func (f *Front) readIn(ctx context.Context, l lane, query func(*view.View) error) (api.View, error) {
 	leave, err := l.enter(ctx)
@@ -58,7 +59,7 @@ func (f *Front) readIn(ctx context.Context, l lane, query func(*view.View) error
 		return api.View{}, err
 	}
 	defer leave()
-	return f.read(query)
+	return f.Read(query)
 }
 
 // AwaitPageTurn is for a read of one page that does not go through the front. It
@@ -247,7 +248,7 @@ func (f *Front) BeginBackup(ctx context.Context, w io.Writer, look func(*view.Vi
 	if f.store.IsPartial() {
 		return b, api.Errorf(api.CodeOutsideShare, "a partial leaf has only some keys, so it makes no backup. Back up a depot, or use: tideline export")
 	}
-	_, err = f.read(func(v *view.View) (err error) {
+	_, err = f.Read(func(v *view.View) (err error) {
 		f.store.ClockToSend() // a backup that is restored may pass on any of its changes
 		if err = look(v); err == nil {
 			b, err = backup.Begin(ctx, w, v, f.store.OwnWriters())

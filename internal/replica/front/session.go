@@ -46,13 +46,14 @@ func (s Scope) Parts() (parts []Scope) {
 // Shows reports whether a read of one of [Scope.Parts] would now take account of some changes, given the last of each writer.
 // It is not enough that they have arrived, since what they build on may not have.
 func (f *Front) Shows(ctx context.Context, changes clock.Vector, scope Scope) (shown bool, err error) {
-	_, err = f.read(func(v *view.View) (err error) {
+	_, err = f.Read(func(v *view.View) (err error) {
 		waits := false
 		for w, seq := range changes {
 			waits = waits || !v.Covers(clock.Dot{Writer: w, Seq: seq})
 		}
 		switch {
 		case waits:
+			f.store.ShowsAll(changes) // so that a partial leaf expects them
 		case scope.IsPrefix:
 			waits, err = f.waitsUnder(ctx, v, changes, scope.Key)
 		case scope.Key != "":

@@ -22,7 +22,7 @@ func SettingsKey(group string) string { return crdt.SystemPrefix + "settings/" +
 
 // Settings returns a group's settings by name.
 func (f *Front) Settings(group string) (settings map[string]string, err error) {
-	_, err = f.read(func(v *view.View) (err error) {
+	_, err = f.Read(func(v *view.View) (err error) {
 		settings, err = f.settingsIn(v, group)
 		return err
 	})

@@ -28,7 +28,7 @@ func (f *Front) TokenHashes() ([]string, error) {
 
 // HeldTokens describes a few of those.
 func (f *Front) HeldTokens(hashes []string) (held []HeldToken, err error) {
-	_, err = f.read(func(v *view.View) error {
+	_, err = f.Read(func(v *view.View) error {
 		entries, err := v.Entries(SettingsKey(TokenSettings))
 		for _, hash := range hashes {
 			if i := slices.IndexFunc(entries, func(e crdt.Entry) bool { return e.Kind == crdt.Value && strings.Contains(string(e.Path), hash) }); i >= 0 {
@@ -47,7 +47,7 @@ func (f *Front) RevokedAmong(held []HeldToken, sound func() bool) (revoked []str
 		return nil
 	}
 	gone, wasSound := map[string]bool{}, sound()
-	_, err := f.read(func(v *view.View) error {
+	_, err := f.Read(func(v *view.View) error {
 		tokens, err := f.settingsIn(v, TokenSettings)
 		for _, t := range held {
 			_, shows := tokens[t.Hash]

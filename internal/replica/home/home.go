@@ -94,6 +94,9 @@ type Config struct {
 	Members func() []api.Member
 	// InTouch and Removed say what Members would of one depot.
 	InTouch, Removed func(depot string) bool
+	// IsAwayLeaf and AwayHomes tell of leaves that are out of touch. Their word may be late, so they only describe zones.
+	IsAwayLeaf func(name string) bool
+	AwayHomes  func() []string
 	// WriterOf is the writer that a depot last started as.
 	WriterOf func(depot string) clock.WriterID
 	// Accepts reports whether the node can take changes that were made on an epoch: its own, or an ancestor.

@@ -36,7 +36,7 @@ func (h *Homes) describe(z *zone.Record) api.Zone {
 	switch isHere := z.Home == h.Name; {
 	case h.Removed(z.Home), isHere && z.Permit != h.permit.number(h.Store):
 		out.State = api.ZoneClosed
-	case !isHere && !h.InTouch(z.Home):
+	case !isHere && (!h.InTouch(z.Home) || h.IsAwayLeaf(z.Home)):
 		out.State = api.ZoneUnreachable
 	case z.Moving:
 		out.State = api.ZoneMoving
@@ -70,7 +70,7 @@ func (h *Homes) AnswerAtOnce(request []byte) (answer []byte, taken bool) {
 	if !IsAboutMembers(request) {
 		return nil, false
 	}
-	var a Answer
+	a := Answer{Away: h.AwayHomes()}
 	for _, m := range h.Members() {
 		if m.Name != h.Name && !h.InTouch(m.Name) {
 			a.Away = append(a.Away, m.Name)

@@ -105,7 +105,7 @@ func (h *Homes) afterRoll(o *opening) {
 }
 
 func (h *Homes) awaitOwed(o *opening, looks int) {
-	switch hasAll := h.Store.ShownClock().Includes(o.roll.owed); {
+	switch hasAll := h.Store.ShowsAll(o.roll.owed); {
 	case hasAll && o.last.Precedes(&o.roll.latest) && !o.takeOver:
 		o.done(api.Zone{}, api.Errorf(api.CodeConflict, "another node has a later word on the zone %s, by which its home is %s. Try again; if that word never comes here, take the zone over", o.last.Name, o.roll.latest.Home))
 	case hasAll:

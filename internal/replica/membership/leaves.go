@@ -7,16 +7,18 @@ import (
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/host"
+	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 )
 
 // leaves is the node's copy of the leaves' names.
 type leaves struct {
 	names   []string
+	all     []roster.Leaf // in the same order
 	read    bool
 	changed atomic.Bool
 	// met have linked to this node, and may have yet to be introduced.
-	met   []string
+	met   []roster.Leaf
 	chore host.Chore
 }
 
@@ -38,16 +40,34 @@ func (m *Members) HasUnlistedLeaves() bool { return len(m.leaves.met) > 0 }
 // TouchLeaves says that there may be more. Any goroutine may call it.
 func (m *Members) TouchLeaves() { m.leaves.changed.Store(true) }
 
-// MeetLeaf has a leaf introduced to the swarm, unless it is known.
-func (m *Members) MeetLeaf(name string) {
-	if !m.IsLeaf(name) && !slices.Contains(m.leaves.met, name) {
-		m.leaves.met = append(m.leaves.met, name)
+// WritesOf is [roster.Leaf.Writes].
+func (m *Members) WritesOf(leaf string) (prefixes []string, isKnown bool) {
+	if i, found := slices.BinarySearch(m.leaves.names, leaf); found {
+		prefixes = m.leaves.all[i].Writes
 	}
+	return prefixes, prefixes != nil
+}
+
+// MeetLeaf has a leaf introduced to the swarm, unless it is known with that share.
+func (m *Members) MeetLeaf(name string, keys share.Share) {
+	leaf := roster.Leaf{Name: name, Writes: append([]string{}, keys.Write...)}
+	if !keys.IsPartial() {
+		leaf.Writes = []string{""}
+	}
+	if !(m.IsLeaf(name) && lists(m.leaves.all, leaf)) && !lists(m.leaves.met, leaf) {
+		m.leaves.met = append(m.leaves.met, leaf)
+	}
+}
+
+func lists(all []roster.Leaf, leaf roster.Leaf) bool {
+	return slices.ContainsFunc(all, func(l roster.Leaf) bool {
+		return l.Name == leaf.Name && l.Writes != nil && slices.Equal(l.Writes, leaf.Writes)
+	})
 }
 
 func (m *Members) tendLeaves(current bool) {
 	l := &m.leaves
-	var met, names []string
+	var met, all []roster.Leaf
 	if m.manifest == nil || !l.chore.Ready() || !l.changed.Swap(false) && (len(l.met) == 0 || !current) {
 		return
 	} else if current {
@@ -58,11 +78,11 @@ func (m *Members) tendLeaves(current bool) {
 		if err != nil {
 			return err
 		}
-		names, err = roster.ReadLeaves(ctx, v)
+		all, err = roster.ReadLeaves(ctx, v)
 		v.Close()
-		for _, name := range met {
-			if _, known := slices.BinarySearch(names, name); !known && err == nil {
-				_, err = m.store.WriteSystem(roster.LeafIntroduction(name))
+		for _, leaf := range met {
+			if err == nil && !lists(all, leaf) {
+				_, err = m.store.WriteSystem(leaf.Introduction())
 			}
 		}
 		return err
@@ -71,7 +91,10 @@ func (m *Members) tendLeaves(current bool) {
 			m.TouchLeaves()
 			return
 		}
-		l.names, l.read, l.met = names, true, l.met[len(met):]
-		l.chore.Pause(time.Duration(len(names)) * rosterPausePerMember)
+		l.names, l.all, l.read, l.met = nil, all, true, l.met[len(met):]
+		for _, leaf := range all {
+			l.names = append(l.names, leaf.Name)
+		}
+		l.chore.Pause(time.Duration(len(all)) * rosterPausePerMember)
 	})
 }

@@ -12,6 +12,7 @@ import (
 type Record struct {
 	reached []moment
 	present api.Stage
+	since   time.Time
 }
 
 type moment struct {
@@ -28,10 +29,18 @@ func (r *Record) Note(stage api.Stage, now time.Time) {
 	if stage == api.StageOffline && !spentAlone {
 		r.reached = nil
 	}
-	r.present = stage
+	r.present, r.since = stage, now
 	if !r.has(stage) && !r.has(api.StageLevel) {
 		r.reached = append(r.reached, moment{stage, now})
 	}
+}
+
+// Lasted is how long the node has been in a stage without a break, or zero.
+func (r *Record) Lasted(stage api.Stage, now time.Time) time.Duration {
+	if stage != r.present {
+		return 0
+	}
+	return now.Sub(r.since)
 }
 
 func (r *Record) has(stage api.Stage) bool {

@@ -178,6 +178,9 @@ func (f *Forwarder) tendPledges() {
 	}); len(f.list) < before {
 		f.savePledges(func(error) {}) // after a failure, the next start finds the same again
 	}
+	for _, p := range f.list {
+		f.cfg.Store.Shows(p.last) // so that the leaf expects it, and hears when an epoch has it
+	}
 	f.endAwaited()
 	up, unbacked := f.cfg.Upstream(), f.unbacked()
 	if len(unbacked) == 0 {

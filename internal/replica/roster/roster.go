@@ -49,6 +49,9 @@ type Member struct {
 	// Follows is the set of refounded swarms in which it has listed itself, each by the number of its first epoch.
 	// Those numbers only rise, so the highest on the roster is the present swarm's.
 	Follows map[uint64]bool `json:"follows,omitempty"`
+	// Keeper is its wish to keep files. Keeps says that it has kept some, and is never taken back. Package files writes both.
+	Keeper bool `json:"keeper,omitempty"`
+	Keeps  bool `json:"keeps,omitempty"`
 	// dismissed is worked out by [Read].
 	dismissed bool
 
@@ -152,6 +155,15 @@ func Deferral(name string) (key string, doc []byte) {
 // Recovery is the patch by which a restored voter says that its vote counts again.
 func Recovery(name string) (key string, doc []byte) {
 	return patch(name, map[string]any{"restored": nil})
+}
+
+// Keeping is the patch that sets [Member.Keeper], and [Member.Keeps] if that is true.
+func Keeping(name string, keeper, keeps bool) (key string, doc []byte) {
+	fields := map[string]bool{"keeper": keeper}
+	if keeps {
+		fields["keeps"] = true
+	}
+	return patch(name, fields)
 }
 
 // Revocation is the patch that shuts out one certificate, named by its serial number in hex.

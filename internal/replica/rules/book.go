@@ -135,7 +135,11 @@ func waitingFor(ctx context.Context, v *view.View, rules []*rule.Rule) ([][]stri
 
 // sitesOf names every depot and leaf that has not been removed, in order.
 func sitesOf(ctx context.Context, v *view.View, members roster.Roster) ([]string, error) {
-	sites, err := roster.ReadLeaves(ctx, v)
+	var sites []string
+	leaves, err := roster.ReadLeaves(ctx, v)
+	for _, l := range leaves {
+		sites = append(sites, l.Name)
+	}
 	for _, m := range members {
 		if m.HasJoined() {
 			sites = append(sites, m.Name)

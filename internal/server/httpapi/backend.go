@@ -27,6 +27,7 @@ type Backend interface {
 	token.Settings
 	Homes
 	Rules
+	Files
 
 	// HasKeysFrom reports whether the node still has the disk that would know of a write from so long ago.
 	HasKeysFrom(ago time.Duration) bool
@@ -74,6 +75,8 @@ type Backend interface {
 
 	Members(ctx context.Context) ([]api.Member, error)
 	Leaves(ctx context.Context) ([]api.Leaf, error)
+	// Fleet is refused at a leaf.
+	Fleet(ctx context.Context) (api.Fleet, error)
 	// RemoveMember fails with conflict if no epoch could follow, unless forced.
 	RemoveMember(ctx context.Context, name string, force bool) error
 	// BarName removes a depot that has never joined.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
@@ -163,7 +164,7 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, key string, body 
 		return err
 	}
 	receipt, err := s.writeInTurn(r, key, body, parse, once)
-	status, shown := http.StatusOK, true
+	shown := true
 	if to, elsewhere := errors.AsType[*home.Elsewhere](err); elsewhere { // it has given up its turn, since it waits for a link
 		edits, _ := parse() // which has succeeded already
 		receipt, shown, err = s.forward(w, r, to, edits, once, wait)
@@ -177,9 +178,19 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, key string, body 
 	if edits, _ := parse(); len(edits) == 1 && edits[0].Op != api.Delete {
 		setETag(w, receipt.Version)
 	}
-	if !shown {
-		status, receipt.Copies = http.StatusAccepted, min(copies, 1)
-	} else if copies > 0 {
+	if shown {
+		s.sendOnceCopied(w, r, receipt, copies, wait)
+	} else {
+		receipt.Copies = min(copies, 1)
+		sendReceipt(w, http.StatusAccepted, receipt)
+	}
+	return nil
+}
+
+// sendOnceCopied answers a write when so many depots have it, or the wait is over.
+func (s *Server) sendOnceCopied(w http.ResponseWriter, r *http.Request, receipt api.Receipt, copies int, wait time.Duration) {
+	status := http.StatusOK
+	if copies > 0 {
 		exchangeOf(w).releaseBody() // nothing refers to it any more, and other writes must not wait for the link
 		ctx, done := s.openEnded(w, r)
 		defer done()
@@ -190,7 +201,6 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, key string, body 
 		}
 	}
 	sendReceipt(w, status, receipt)
-	return nil
 }
 
 func (s *Server) writeInTurn(r *http.Request, key string, body []byte, parse func() ([]api.Edit, error), idempotencyKey string) (api.Receipt, error) {

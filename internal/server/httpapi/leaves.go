@@ -30,7 +30,7 @@ func (s *Server) leaves(w http.ResponseWriter, r *http.Request, _ string) error 
 	if err != nil {
 		return err
 	}
-	return sendJSON(w, api.Leaves{Leaves: orEmpty(leaves)})
+	return sendJSON(compressing(w, r), api.Leaves{Leaves: orEmpty(leaves)})
 }
 
 // setAsOf must come before the request reads anything, so that its view is at least that new.

@@ -71,7 +71,7 @@ func (s *Server) members(w http.ResponseWriter, r *http.Request, _ string) error
 	if err != nil {
 		return err
 	}
-	return sendJSON(w, api.Members{Members: orEmpty(members)})
+	return sendJSON(compressing(w, r), api.Members{Members: orEmpty(members)})
 }
 
 // named serves an action on one thing that has a name, such as a member or an index.

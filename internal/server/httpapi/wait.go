@@ -64,6 +64,7 @@ func (s *Server) awaitAfter(w http.ResponseWriter, r *http.Request, scope front.
 // scope is the documents that a request reads, as far as its URL says.
 func (rt *route) scope(r *http.Request, arg string) front.Scope {
 	switch {
+	case strings.HasPrefix(rt.path, filesPath): // they are no documents, and are never urgent
 	case strings.Contains(rt.path, "{key}"):
 		return front.Scope{Key: arg}
 	case slices.Contains(rt.parameters, "prefix"):

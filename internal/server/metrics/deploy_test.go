@@ -45,7 +45,7 @@ func TestEveryMetricNamedExistsAndIsDocumented(t *testing.T) {
 	must(t, m.node.PutRule(t.Context(), "audit", api.RuleSpec{CreateOnly: true}))
 	await(t, m, `tideline_rule_violations{rule="audit"}`, 0)
 	served := map[string]string{} // from each name to all its labels
-	for _, series := range mention.FindAllStringSubmatch(scrape(t, m), -1) {
+	for _, series := range mention.FindAllStringSubmatch(scrape(t, m)+seriesOf(t, fetchingSite), -1) {
 		served[series[1]] += "," + series[2]
 	}
 	served["tideline_depot_state"] += `,state="out_of_touch"` // see TestAHubShowsEachDepot

@@ -26,6 +26,7 @@ func (out sink) place(status api.Status, members []api.Member) {
 		out.gauge("tideline_alarm", "Alarms listed in the node's status, by code.", raised[code], "code", string(code))
 	}
 	out.gauge("tideline_losses", "Losses of acknowledged writes, anywhere in the swarm, that no operator has cleared.", float64(len(status.Losses)))
+	out.files(status)
 	out.gauge("tideline_neighbours", "Peers that the node syncs with directly.", float64(len(status.Neighbours)))
 	out.flag("tideline_reachable", "1 once a peer has dialled the node, which makes it a hub.", status.Reachable)
 

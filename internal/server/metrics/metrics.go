@@ -5,7 +5,7 @@
 // read at a scrape from what the node counts anyway (figures.go), except for the
 // counts that take a scan, which are rationed (census.go, rules.go). A node that nobody
 // scrapes pays for neither. No label names a writer or a key. Only a hub's
-// series grow with the swarm, by a few for each depot (depots.go).
+// series grow with the swarm, by a few for each site (depots.go, fleet.go).
 //
 // The caller must keep [Meter.Run] going while it serves [Meter.Handler].
 package metrics
@@ -46,6 +46,7 @@ type Node interface {
 	Name() string
 	Stats(context.Context) (replica.Stats, transport.Stats, error)
 	Census(context.Context) (view.Census, error)
+	Sites(context.Context) (api.Fleet, error)
 	PutsOffUpkeep() bool
 }
 
@@ -83,7 +84,7 @@ func New(node Node, version string, log *slog.Logger) *Meter {
 		Name: "tideline_build_info", Help: "The program's version.", ConstLabels: prometheus.Labels{"version": version},
 	}).Set(1)
 	s := scraper{node, m.census}
-	m.depots.MustRegister(collector(s.readDepots))
+	m.depots.MustRegister(collector(s.readDepots), collector(s.readFleet))
 	registry.MustRegister(
 		collector(s.readNode),
 		collector(m.rules.read),

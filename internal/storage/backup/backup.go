@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/blob"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -91,6 +92,8 @@ type Summary struct {
 	Changes uint64
 	// Lacks names the depots whose superseded values it does not have in full.
 	Lacks []string
+	// Files counts those whose bytes it has, and FilesLacking those that it only describes.
+	Files, FilesLacking int
 	// Own has the writers whose changes were made on the disk of the node that took it.
 	Own []clock.WriterID
 }
@@ -123,8 +126,14 @@ func Restore(ctx context.Context, cfg store.Config, in io.Reader) (Summary, erro
 // RestoreWithLists also gives keep the superseded values, which the store has no place for.
 // No node can start on the disk until keep has taken them all.
 func RestoreWithLists(ctx context.Context, cfg store.Config, in io.Reader, keep func(ListPart) error) (Summary, error) {
+	return RestoreWithFiles(ctx, cfg, in, keep, nil)
+}
+
+// RestoreWithFiles also puts the files' bytes in a folder of that disk.
+func RestoreWithFiles(ctx context.Context, cfg store.Config, in io.Reader, keep func(ListPart) error, files *blob.Folder) (Summary, error) {
 	r := newReader(in)
-	r.keep = keep
+	r.keep, r.files.folder = keep, files
+	defer r.files.giveUp() //nolint:errcheck // a file has begun only if there is an error already
 	m, err := r.manifest()
 	if err != nil {
 		return Summary{}, err
@@ -209,6 +218,10 @@ func (r *reader) lists() error {
 		switch {
 		case text.Err() != nil:
 			return fmt.Errorf("%w: a list is malformed", ErrDamaged)
+		case part.Owner == filesOwner:
+			if err := r.files.take(part.Body, &r.summary); err != nil {
+				return err
+			}
 		case len(part.Body) == 0:
 			r.summary.Lacks = slices.Compact(slices.Sorted(slices.Values(append(r.summary.Lacks, part.Owner))))
 		case r.keep != nil:

@@ -59,6 +59,7 @@ func (w *writer) part(body []byte) {
 }
 
 type reader struct {
+	files   filing
 	in      *bufio.Reader
 	sum     chain
 	summary Summary

@@ -104,6 +104,15 @@ func (o *Offer) shorten(ties []int) {
 	}
 }
 
+// DivideEvenly makes at most n shards, with about as many of an epoch's ranges in each.
+func DivideEvenly(parent *snapshot.Manifest, n int) (shards Shards) {
+	n = min(n, len(parent.Ranges))
+	for shard := 1; shard < n; shard++ {
+		shards = append(shards, parent.Ranges[shard*len(parent.Ranges)/n-1].Last+"\x00")
+	}
+	return shards
+}
+
 // Divide makes at most n shards, with about as many of the offered rows in each. Where that
 // costs little it ends them with the parent's ranges, since such shards usually join with no seam to mend.
 func Divide(offers []Offer, parent *snapshot.Manifest, n int) (shards Shards) {

@@ -40,7 +40,7 @@ type Files struct {
 	LastSegment, lastOwnFile uint64
 	// savedAs is the [Files.fingerprint] of what the disk holds, or zero if that is in doubt.
 	savedAs   xxh3.Uint128
-	hasNoEnds bool // see [Files.dropEnds]
+	wroteEnds bool // since this start
 	// onlyInOverlay has the last of this node's changes that a start found in the overlay, where
 	// damage had taken them from the log. The own-writes log must still tell of them.
 	onlyInOverlay clock.Vector
@@ -117,7 +117,7 @@ func (f *Files) Save(b Superblock, open *Segment) error {
 		return err
 	}
 	f.savedAs = f.fingerprint(b)
-	f.dropEnds()
+	f.renewEnds(b, open)
 	return nil
 }
 

@@ -57,7 +57,11 @@ func FuzzSuperblock(f *testing.F) {
 			return
 		}
 		_ = vfs.Save(disk, name, superblockVersion, first.encode())
-		if again, err := readSuperblock(disk, name); err != nil || !reflect.DeepEqual(again, first) {
+		again, err := readSuperblock(disk, name)
+		if err == nil && again.Manifest.Cuts.Len() == 0 && first.Manifest.Cuts.Len() == 0 {
+			again.Manifest.Cuts = first.Manifest.Cuts // they hold a function, which equals no other
+		}
+		if err != nil || !reflect.DeepEqual(again, first) {
 			t.Fatalf("%v became %v: %v", first, again, err)
 		}
 	})

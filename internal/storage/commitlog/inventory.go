@@ -51,6 +51,7 @@ const (
 	seenVote = 1 << iota
 	seenTableList
 	seenAdoption
+	seenEnds
 )
 
 func (inv *inventory) append(b []byte) []byte {

@@ -120,7 +120,7 @@ func readSuperblock(disk vfs.FS, name string) (s SavedSuperblock, err error) {
 // was wrong with a superblock that it did not use. Node is the name of the depot, if known.
 func LoadSuperblock(disk vfs.FS, node string) (s SavedSuperblock, damage, err error) {
 	if s, damage, err = chooseSuperblock(disk, node); err == nil && s.Manifest != nil {
-		s.EndsDamage = s.readEnds(disk)
+		s.EndsDamage, err = s.readEnds(disk)
 	}
 	return s, damage, err
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/share"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
@@ -52,4 +53,12 @@ func (h *Holder) CheckWrite(key string) error {
 func (h *Holder) LacksPrefixes() bool {
 	held := h.extracted.Load()
 	return slices.ContainsFunc(h.keys.stored, func(prefix string) bool { return !held.stored.Has(prefix) })
+}
+
+// HasFiles reports that the extract has the descriptions of its keys' files.
+func (h *Holder) HasFiles() bool { return h.extracted.Load().Files }
+
+// isForShare reports that an extract has this leaf's prefixes, with or without their files.
+func (h *Holder) isForShare(m *snapshot.Manifest) bool {
+	return strings.TrimPrefix(m.Extract.Keys, share.WithFiles) == h.encoded
 }

@@ -24,6 +24,11 @@ import (
 type refill struct {
 	layer   *layer
 	outline *snapshot.Manifest // of a new extract, or nil if the present one stays
+	// epoch is that of the extract that the layer is for.
+	epoch epoch.ID
+	// known is for both, and cuts the number of the epoch's. Its maps are nil before format 11.
+	known acquaintance
+	cuts  int
 }
 
 var (
@@ -33,17 +38,9 @@ var (
 
 // Apply takes the next of a source's parts. It may swap the store to another epoch. After an error the source needs a new position.
 func (h *Holder) Apply(ctx context.Context, part string) (err error) {
-	switch r := wire.NewReader(part); r.Byte() {
-	case partNews, partLive:
-		err = h.takeNews(ctx, part)
-	case partBegin:
-		err = h.begin(r)
-	case partPiece:
-		err = h.takePiece(part)
-	case partCommit:
-		err = h.commit(ctx, r)
-	default:
-		err = errOutOfTurn
+	met, part, err := splitMeeting(part)
+	if err == nil {
+		err = h.apply(ctx, met, part)
 	}
 	if err != nil {
 		h.abandon()
@@ -51,32 +48,92 @@ func (h *Holder) Apply(ctx context.Context, part string) (err error) {
 	return err
 }
 
+func (h *Holder) apply(ctx context.Context, met meeting, part string) error {
+	r := wire.NewReader(part)
+	kind := r.Byte()
+	switch isNews := kind == partNews || kind == partLive; {
+	case kind == partBegin:
+		if err := h.begin(r); err != nil {
+			return err
+		}
+	case h.refill == nil && isNews:
+		return h.takeNews(ctx, met, part)
+	case h.refill == nil:
+		return errOutOfTurn
+	}
+	if err := h.refill.meet(met); err != nil {
+		return err
+	}
+	if kind != partRows && h.staging.isOpen {
+		if err := h.staging.load(ctx, h.refill.layer, h.soundLayer()); err != nil {
+			h.staging.forget()
+			return fmt.Errorf("put together the rows of a told layer: %w", err)
+		}
+	}
+	switch kind {
+	case partBegin:
+		return nil
+	case partNews, partLive:
+		return h.refillWith(ctx, part)
+	case partRows:
+		return h.staging.add(h.refill.epoch, part)
+	case partPiece, partSpare:
+		return h.takePiece(part)
+	case partCommit:
+		return h.commit(ctx, r)
+	}
+	return errOutOfTurn
+}
+
+func (r *refill) meet(met meeting) error {
+	if len(met.cut) == 0 {
+		return nil
+	} else if r.known.cut == nil {
+		return errOutOfTurn
+	}
+	for w, seq := range met.cut {
+		if r.outline != nil && seq < r.known.cut[w] {
+			return errNotFollowing(r.outline)
+		}
+	}
+	return r.known.add(met)
+}
+
 func (h *Holder) abandon() {
 	if h.refill != nil {
 		h.refill.layer.close()
 	}
-	h.refill = nil
+	h.refill, h.staging.isOpen = nil, false
 }
 
-func (h *Holder) takeNews(ctx context.Context, part string) error {
+func (h *Holder) refillWith(ctx context.Context, part string) error {
 	n, err := decodeLive(&h.live, part)
 	if err != nil {
 		return err
 	}
-	if h.refill != nil {
-		l := h.refill.layer
-		if _, err := l.add(&n); err != nil || !l.changes.Full() {
-			return err
-		}
-		return l.flush(ctx)
+	l := h.refill.layer
+	if _, err := l.add(&n); err != nil || !l.changes.Full() {
+		return err
+	}
+	return l.flush(ctx)
+}
+
+func (h *Holder) takeNews(ctx context.Context, met meeting, part string) error {
+	n, err := decodeLive(&h.live, part)
+	if n.met = met; err != nil {
+		return err
 	}
 	l := h.soundLayer()
 	if l == nil {
 		return store.ErrRepairing
 	}
 	held := h.find(l.extract).changes
-	if slices.ContainsFunc(n.spans, func(s crdt.Span) bool { return s.From > held.Seq(s.Writer) && s.From > h.store.Seq(s.Writer) }) {
+	if slices.ContainsFunc(n.spans, func(s crdt.Span) bool {
+		return s.From > max(held.Seq(s.Writer), h.store.Seq(s.Writer), met.cut[s.Writer])
+	}) {
 		return overlay.ErrGap
+	} else if _, err := l.knowing(met); err != nil { // or a restart could not replay it
+		return err
 	}
 	logged := []byte(part)
 	if part[0] == partLive { // which a restart could not read
@@ -84,7 +141,7 @@ func (h *Holder) takeNews(ctx context.Context, part string) error {
 			return err
 		}
 	}
-	if err := l.record(ctx, logged); err != nil {
+	if err := l.record(ctx, met.before(logged)); err != nil {
 		return err
 	}
 	doubted := h.doubtedOwn(n.told.Rulings)
@@ -92,6 +149,7 @@ func (h *Holder) takeNews(ctx context.Context, part string) error {
 	if err != nil {
 		return err
 	}
+	h.staging.forget()
 	reversed = append(reversed, doubted...)
 	if h.show(l, len(reversed) > 0); n.told.Rules != "" {
 		h.store.NoteRules(n.told.Rules)
@@ -141,45 +199,82 @@ func (h *Holder) begin(r *wire.Reader) (err error) {
 	h.abandon()
 	next := new(refill)
 	_, m := h.store.Epoch()
+	var told *view.Told
+	if shown := h.layer(); shown != nil {
+		told = shown.told
+	}
+	target := m
 	if r.Len() > 0 {
 		if next.outline, err = readOutline(r, h.pastCuts()); err != nil {
 			return fmt.Errorf("the outline of an extract: %w", err)
+		} else if !h.mayMoveTo(next.outline, m) {
+			return errNotFollowing(next.outline)
 		}
-		if o := next.outline; o.Extract.Keys != h.keys.Encode() || m != nil && (o.Genesis != m.Genesis && o.Genesis != h.follows || o.Number < m.Number || !o.Cut.Includes(m.Cut)) {
-			return fmt.Errorf("the extract of epoch %d does not follow on from this leaf's", o.Number)
-		}
-		m = next.outline
+		target = next.outline
 	} else if m == nil {
 		return errOutOfTurn
+	}
+	cut := target.Cut
+	if next.epoch = target.Epoch(epoch.ID{Number: target.Number}); isLean(target) {
+		next.known, next.cuts = acquaintanceOf(told, m), target.Cuts.Len()
+		if cut = next.known.cut.Clone(); next.outline != nil {
+			h.drafts.share(next.known, next.cuts)
+		}
 	}
 	if err := h.sweep(); err != nil {
 		return err
 	}
 	h.lastNumber++
-	next.layer, err = newLayer(h.disk, h.lastNumber, m.Cut, h.sizes)
-	if shown := h.layer(); shown != nil { // an upstream on an earlier release tells of no rules, and they still hold
-		next.layer.told.Rules = shown.told.Rules
+	next.layer, err = newLayer(h.disk, h.lastNumber, cut, h.sizes)
+	if told != nil { // an upstream on an earlier release tells of no rules, and they still hold
+		next.layer.told.Rules = told.Rules
 	}
 	h.refill = next
 	return err
 }
 
+// mayMoveTo is given the leaf's own manifest, or nil. A lean outline has a cut only if its upstream doubts that it follows on.
+func (h *Holder) mayMoveTo(o, m *snapshot.Manifest) bool {
+	hasCut := !isLean(o) || len(o.Cut) > 0
+	return h.isForShare(o) &&
+		(m == nil || (o.Genesis == m.Genesis || o.Genesis == h.follows) && o.Number >= m.Number && (!hasCut || o.Cut.Includes(m.Cut)))
+}
+
+func errNotFollowing(outline *snapshot.Manifest) error {
+	return fmt.Errorf("the extract of epoch %d does not follow on from this leaf's", outline.Number)
+}
+
 func (h *Holder) takePiece(part string) error {
-	if h.refill == nil || h.refill.outline == nil {
+	if h.refill.outline == nil {
 		return errOutOfTurn
 	}
-	o := h.refill.outline
-	return h.drafts.add(epoch.ID{Number: o.Number, Hash: o.Extract.Of}, part)
+	if part[0] == partSpare {
+		v, err := h.store.RawView()
+		if err == nil {
+			part, err = fillIn(v, part)
+			v.Close()
+		}
+		if err != nil {
+			h.spellsOut = true
+			return err
+		}
+	}
+	return h.drafts.add(h.refill.epoch, part)
 }
 
 func (h *Holder) commit(ctx context.Context, r *wire.Reader) (err error) {
-	if h.refill == nil {
-		return errOutOfTurn
+	l, o := h.refill.layer, h.refill.outline
+	if l.extract = h.store.SnapshotID(); h.refill.known.cut != nil {
+		known := h.refill.known.writers(h.refill.cuts)
+		if l.told.Writers, l.cut = known, known.Cut; o != nil {
+			o.Cut, o.Cuts, o.Extract.Names = known.Cut, known.Cuts, known.Names
+		}
+		if err := l.changes.Apply(spansUpto(known.Cut)); err != nil {
+			return err
+		}
 	}
-	l := h.refill.layer
-	l.extract = h.store.SnapshotID()
 	var built *snapshot.Snapshot
-	if h.refill.outline != nil {
+	if o != nil {
 		if built, err = h.build(ctx, epoch.ReadHash(r)); err != nil {
 			return err
 		}
@@ -203,7 +298,7 @@ func (h *Holder) moveTo(ctx context.Context, l *layer, built *snapshot.Snapshot)
 			return err
 		}
 		h.store.Swap(built.Retain())
-		h.distrusts = false
+		h.distrusts, h.spellsOut = false, false
 		h.noteExtracted()
 	}
 	h.headInDoubt = false
@@ -214,7 +309,7 @@ func (h *Holder) moveTo(ctx context.Context, l *layer, built *snapshot.Snapshot)
 		ends = append(ends, crdt.Span{Writer: d.Writer, From: d.Seq, To: d.Seq})
 	}
 	h.store.AnnounceTold(ends, nil, errRefilled)
-	return cmp.Or(h.drafts.clear(), h.sweep())
+	return cmp.Or(h.drafts.clear(), h.staging.clear(), h.sweep())
 }
 
 // build makes the new extract from the old one and the drafts, and reads it back to check its hash.
@@ -228,7 +323,8 @@ func (h *Holder) build(ctx context.Context, want epoch.Hash) (*snapshot.Snapshot
 	built, err := h.store.Shelf().BuildExtract(ctx, h.refill.outline, h.drafts.over(ctx, base))
 	if err == nil {
 		var hash epoch.Hash
-		if hash, err = h.keys.hash(ctx, built); err == nil && hash == want {
+		keys := h.keys.withFiles(h.refill.outline.Extract.Keys != h.encoded)
+		if hash, err = keys.in(built.Manifest()).hash(ctx, built); err == nil && hash == want {
 			return built, nil
 		}
 		built.Close()

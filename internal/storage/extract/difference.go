@@ -6,10 +6,12 @@ import (
 	"hash"
 	"iter"
 	"strings"
+	"sync"
 
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
 // walk stops a walker at each of the keys that come after one.
@@ -61,13 +63,24 @@ type difference struct {
 	hash contentHash
 	last string // the last key that has been passed
 	room amendment
+	// spares says that the present piece leaves out some value.
+	spares bool
+	// madeBytes is the size of the pieces so far.
+	madeBytes int
 }
 
 func (d *difference) isOver() bool { return d.last == pastAllKeys }
 
 // next returns a piece of about so many bytes before compression.
-func (d *difference) next(ctx context.Context, bytes int) ([]byte, error) {
+// It introduces the writers of all the documents that it passes. The view is the upstream's present one.
+func (d *difference) next(ctx context.Context, v *view.View, intro *introduction, bytes int) (part []byte, err error) {
 	var piece pieceWriter
+	d.spares = false
+	defer func() {
+		if d.spares {
+			part[0] = partSpare
+		}
+	}()
 	w, drafted := d.to.Walker(ctx), d.from.resumesAfter(d.to.ID())
 	var lastSince uint64
 	for key, isNextInSnapshot := range d.keys.walk(w, d.last) {
@@ -77,8 +90,11 @@ func (d *difference) next(ctx context.Context, bytes int) ([]byte, error) {
 		key = strings.Clone(key)
 		since := d.from.since(key, d.to.ID())
 		// A stamp tells of a key that has gone only to a leaf that holds its neighbours, as of one epoch.
-		if key > drafted && d.amend(w, key, since, !isNextInSnapshot || since != lastSince) {
+		if key > drafted && d.amend(w, v, key, since, !isNextInSnapshot || since != lastSince) {
 			piece.add(&d.room)
+		}
+		for field, stamp := range w.Fields {
+			intro.entries(field, func(*crdt.Entry) bool { return stamp > since || !d.from.isLean }, nil)
 		}
 		d.hash.add(w)
 		d.last, lastSince = key, since
@@ -91,17 +107,27 @@ func (d *difference) next(ctx context.Context, bytes int) ([]byte, error) {
 }
 
 // amend describes the walker's document in d.room, and reports whether that says anything.
-func (d *difference) amend(w *snapshot.Walker, key string, since uint64, atBoundary bool) bool {
+func (d *difference) amend(w *snapshot.Walker, v *view.View, key string, since uint64, atBoundary bool) bool {
 	placed, shaped := w.Stamps()
 	a := &d.room
 	*a = amendment{key: key, follows: atBoundary || placed > since, previous: d.last, reshaped: shaped > since, entries: a.entries[:0], kept: a.kept[:0]}
+	later := sync.OnceValues(func() ([]crdt.Entry, error) { return v.Overlay.Get(key) })
+	isHeld := func(e *crdt.Entry) bool {
+		if !d.from.isFull || !d.from.sound || d.from.spellsOut || !d.from.extracted.has(key) || !d.from.holds(e, nil) {
+			return false
+		}
+		entries, err := later()
+		return err == nil && d.from.holds(e, entries)
+	}
 	for field, stamp := range w.Fields {
 		if first := &field[0]; stamp <= since && a.reshaped {
 			a.entries, a.kept = append(a.entries, crdt.Entry{Incarnation: first.Incarnation, Path: first.Path, Kind: first.Kind}), append(a.kept, true)
 		}
 		for i := 0; stamp > since && i < len(field); i++ {
 			e := field[i]
-			if e.ValuePointer != 0 {
+			if e.ValuePointer != 0 && isHeld(&e) {
+				e.Value, e.ValuePointer, d.spares = "", 0, true
+			} else if e.ValuePointer != 0 {
 				e.Value, e.ValuePointer = strings.Clone(w.Load(&e)), 0
 			}
 			a.entries, a.kept = append(a.entries, e), append(a.kept, false)

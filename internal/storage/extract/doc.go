@@ -15,7 +15,7 @@
 //     the upstream's hash. It is the one cure for all that news cannot say: a new epoch, other prefixes, damage,
 //     a sift of rows that were sent, or an upstream that lacks some.
 //
-// The leaf's clock means "every row of my keys, up to here". So news names only the writers that have such rows.
+// The leaf's clock means "every row of my keys, up to here". So news names only the writers that have such rows, or that those name.
 //
 // No part has a byte of any key, path or value outside the share. docs/formats/extracts.md gives the bytes.
 package extract
@@ -27,10 +27,17 @@ const (
 	partPiece  // of the difference between two extracts
 	partCommit // ends a refill
 	partLive   // news that is coded by what came before it
+	// These need a position of [fullVersion].
+	partMeeting // starts any other: see meeting.go
+	partRows    // see rows.go
+	partSpare   // see held.go
 )
 
 // version starts a position, and each of the leaf's files.
 const version = 1
+
+// fullVersion starts a position from protocol 12 on.
+const fullVersion = 2
 
 // maxPartBytes bounds what any column of a part may unpack to. The largest write fits.
 const maxPartBytes = 1 << 30

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,6 +21,9 @@ type drafts struct {
 	disk   vfs.FS
 	list   []draft // oldest first
 	pieces int     // in all. They are numbered in order
+	// known has the names and courses that came with them, on an epoch with so many cuts. Its maps are nil if there are none.
+	known acquaintance
+	cuts  int
 }
 
 type draft struct {
@@ -55,8 +59,19 @@ func (d *drafts) add(of epoch.ID, part string) error {
 	return nil
 }
 
+// share adds what came with the drafts to what a new refill knows, and from then on goes by that.
+func (d *drafts) share(known acquaintance, cuts int) {
+	maps.Copy(known.names, d.known.names)
+	for w, course := range d.known.courses {
+		if course.To > known.courses[w].To {
+			known.courses[w] = course
+		}
+	}
+	d.known, d.cuts = known, cuts
+}
+
 // forget does no I/O. The files are written over, or go at the next [drafts.clear].
-func (d *drafts) forget() { d.list, d.pieces = nil, 0 }
+func (d *drafts) forget() { *d = drafts{disk: d.disk} }
 
 func (d *drafts) clear() error {
 	d.forget()
@@ -70,7 +85,7 @@ type nextDoc func() (crdt.Doc, error)
 func (d *drafts) over(ctx context.Context, base *snapshot.Snapshot) iter.Seq2[crdt.Doc, error] {
 	next := docsOf(ctx, base)
 	for _, one := range d.list {
-		next = (&amender{disk: d.disk, draft: one, source: next}).next
+		next = (&amender{pieces: pieces{d.disk, pieceName, one.first, one.end}, source: next}).next
 	}
 	return func(yield func(crdt.Doc, error) bool) {
 		for {
@@ -109,11 +124,19 @@ func docsOf(ctx context.Context, snap *snapshot.Snapshot) nextDoc {
 	}
 }
 
-// amender applies one draft to the documents that pass through it.
+// pieces are some numbered files.
+type pieces struct {
+	disk       vfs.FS
+	name       func(int) string
+	first, end int
+}
+
+// amender applies some pieces to the documents that pass through it.
 type amender struct {
-	disk   vfs.FS
-	draft  draft // without the pieces that have been opened
+	pieces // without those that have been opened
 	source nextDoc
+	// joins says that they are rows, which only add entries.
+	joins bool
 
 	piece *pieceReader
 	// These two have been read and not used, unless they are zero.
@@ -137,6 +160,9 @@ func (m *amender) next() (crdt.Doc, error) {
 		if m.amendment = nil; doc.Key == a.key {
 			old, m.doc = doc.Entries, crdt.Doc{}
 		}
+		if m.joins {
+			return crdt.Doc{Key: a.key, Entries: crdt.Join(nil, old, a.entries)}, nil
+		}
 		return crdt.Doc{Key: a.key, Entries: a.applyTo(old)}, nil
 	}
 }
@@ -145,7 +171,7 @@ func (m *amender) readAhead() (err error) {
 	if m.doc.Key == "" {
 		m.doc, err = m.source()
 	}
-	for err == nil && m.amendment == nil && (m.piece != nil || m.draft.first < m.draft.end) {
+	for err == nil && m.amendment == nil && (m.piece != nil || m.first < m.end) {
 		if m.piece == nil {
 			m.piece, err = m.openNext()
 		} else if m.amendment, err = m.piece.next(); m.amendment == nil {
@@ -156,10 +182,10 @@ func (m *amender) readAhead() (err error) {
 }
 
 func (m *amender) openNext() (*pieceReader, error) {
-	part, err := vfs.Load(m.disk, pieceName(m.draft.first), version)
+	part, err := vfs.Load(m.disk, m.name(m.first), version)
 	if err != nil {
 		return nil, err
 	}
-	m.draft.first++
+	m.first++
 	return openPiece(string(part))
 }

@@ -117,7 +117,7 @@ func TestExtractThatFailsItsHashIsNeverShown(t *testing.T) {
 	if !errors.Is(err, snapshot.ErrMismatch) || leaf.shows(in) != before {
 		t.Fatalf("got %v, and the leaf shows %s", err, leaf.shows(in))
 	}
-	if p := must(decodePosition(string(leaf.holder.Position()))); p.extracted.IsPartial() || len(p.drafts) > 0 {
+	if p := must(decodePosition(string(leaf.holder.Position(true)))); p.extracted.IsPartial() || len(p.drafts) > 0 {
 		t.Errorf("it asks for a difference again: %+v", p)
 	}
 	leaf.hangUp()

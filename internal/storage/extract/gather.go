@@ -3,6 +3,7 @@ package extract
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -18,13 +19,15 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// changes yields what a view's overlay has for the keys, or with a moment just what has come since. It
+// changes yields what a view's overlay has for the keys after one, or with a moment just what has come since. It
 // spells out what sifts take from the snapshot, since a sift names other keys and is never sent.
-func (k *keys) changes(ctx context.Context, v *view.View, since *overlay.Moment) iter.Seq2[crdt.Doc, error] {
+func (k *keys) changes(ctx context.Context, v *view.View, since *overlay.Moment, after string) iter.Seq2[crdt.Doc, error] {
 	return func(yield func(crdt.Doc, error) bool) {
-		for _, from := range k.stored {
+		for _, prefix := range k.in(v.Snapshot.Manifest()).stored {
 			var docs iter.Seq2[crdt.Doc, error]
-			if end := endOf(from); since != nil {
+			if from, end := max(prefix, after+"\x00"), endOf(prefix); from >= end {
+				continue
+			} else if since != nil {
 				docs = v.Overlay.KeysSince(ctx, *since, from, end)
 			} else {
 				docs = v.Withdrawing(ctx, v.Overlay.Keys(ctx, from, end), v.Overlay.SiftsInCut(), from, end)
@@ -70,20 +73,30 @@ type gathering struct {
 	// putOff is the writers for whose rows there was no room.
 	putOff map[clock.WriterID]bool
 	txns   map[clock.Dot]bool
+	// named is the writers that the rows name, those that the leaf holds included.
+	named map[clock.WriterID]bool
+	intro *introduction
+}
+
+// note takes account of all that a document's changes refer to.
+func (g *gathering) note(doc crdt.Doc) {
+	visitTxns(doc, g.noteTxn)
+	g.intro.entries(doc.Entries, func(*crdt.Entry) bool { return true }, func(w clock.WriterID) { g.named[w] = true })
 }
 
 func (g *gathering) noteTxn(_ string, txn clock.Dot) { g.txns[txn] = true }
 
-// gather keeps to about maxBytes, but takes all of at least one writer's rows.
-func (g *gathering) gather(docs iter.Seq2[crdt.Doc, error], maxBytes int) error {
-	g.rows, g.putOff, g.txns = map[clock.WriterID][]byte{}, map[clock.WriterID]bool{}, map[clock.Dot]bool{}
+var errTooMuch = errors.New("the rows do not fit in one part")
+
+// gather keeps to about maxBytes, but takes all of at least one writer's rows. If mayGiveUp is set, it instead ends with [errTooMuch].
+func (g *gathering) gather(docs iter.Seq2[crdt.Doc, error], maxBytes int, mayGiveUp bool) error {
 	var writers []clock.WriterID
 	bytes := 0
 	for doc, err := range docs {
 		if err != nil {
 			return err
 		}
-		visitTxns(doc, g.noteTxn)
+		g.note(doc)
 		for i := range doc.Entries {
 			e := &doc.Entries[i]
 			rows, known := g.rows[e.Writer]
@@ -94,6 +107,9 @@ func (g *gathering) gather(docs iter.Seq2[crdt.Doc, error], maxBytes int) error 
 			}
 			longer := crdt.AppendRow(rows, doc.Key, e)
 			g.rows[e.Writer], bytes = longer, bytes+len(longer)-len(rows)
+		}
+		if bytes > maxBytes && mayGiveUp {
+			return errTooMuch
 		}
 		for ; bytes > maxBytes && len(writers) > 1; writers = writers[:len(writers)-1] {
 			w := writers[len(writers)-1]

@@ -1,6 +1,7 @@
 package extract
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -35,10 +36,17 @@ func samples() []sample {
 	l := must(newLayer(memfs.New(1), 1, outline.Cut, Sizes{}))
 	l.extract = id
 	must(l.add(&n))
-	p := position{id, keys, true, pastCutsOf("cuts"), clock.Vector{9: 40}, clock.Vector{5: 2}, []draftEnd{{id, "in/1"}}}
+	p := position{epoch: id, extracted: keys, sound: true, cuts: pastCutsOf("cuts"), told: clock.Vector{9: 40}, own: clock.Vector{5: 2}, drafts: []draftEnd{{id, "in/1"}}}
+	full := p
+	full.isFull, full.isLean, full.courses, full.expected = true, true, heldCourses{9: 2}, clock.Vector{7: 3}
+	full.stage = stage{id, true, "in/1", clock.Vector{9: 42}, clock.Vector{9: 43}}
+	cuts := new(crdt.Cuts).Then(clock.Vector{9: 15}, nil).Then(outline.Cut, nil)
+	met := meeting{outline.Cut, map[clock.WriterID]string{9: "oslo"}, cuts.Courses()}
+	rows := append([]byte{partRows, keepsLayer}, piece.finish("in/1")...)
 	return []sample{
 		{"position", p.encode()}, {"news", must(n.encode())}, {"begin", begin}, {"piece", piece.finish("in/1")}, {"head", l.encodeHead(3)},
-		{"live news", must(n.encodeLive(new(stream.Encoder)))},
+		{"live news", must(n.encodeLive(new(stream.Encoder)))}, {"full position", full.encode()}, {"meeting and rows", met.before(rows)},
+		{"a head's writers", appendWriters(nil, acquaintance{meeting: met}.writers(2))},
 	}
 }
 
@@ -55,6 +63,13 @@ func FuzzParts(f *testing.F) {
 		f.Add(string(s.bytes))
 	}
 	f.Fuzz(func(t *testing.T, part string) {
+		if met, rest, err := splitMeeting(part); err == nil {
+			part, _ = rest, acquaintance{meeting: newMeeting()}.add(met) // it must not panic
+		}
+		if strings.HasPrefix(part, string(rune(partRows))) {
+			_ = (&staging{disk: memfs.New(1)}).add(epoch.ID{Number: 1}, part)
+		}
+		readWriters(wire.NewReader(part))
 		if p, err := decodePosition(part); err == nil {
 			must(decodePosition(string(p.encode())))
 		}

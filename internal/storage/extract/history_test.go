@@ -19,7 +19,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-var histories = flag.Int("histories", 150, "how many to play")
+var histories = flag.Int("histories", 250, "how many to play")
 
 func TestLeafShowsWhatItsUpstreamDoes(t *testing.T) {
 	t.Parallel()
@@ -32,7 +32,8 @@ func TestLeafShowsWhatItsUpstreamDoes(t *testing.T) {
 		})
 	}
 	t.Log(counts)
-	for _, event := range []string{"verdict 1", "verdict 2", "verdict 3", "overruled", "part of a put listed", "spent", "sifts", "withdrawals", "dropped", "settled", "cut short", "drafts of two epochs"} {
+	for _, event := range []string{"verdict 1", "verdict 2", "verdict 3", "overruled", "part of a put listed", "spent", "sifts", "withdrawals", "dropped", "settled", "cut short", "drafts of two epochs",
+		"courses", "spare pieces", "rows with flags 0", "rows with flags 1", "rows with flags 2", "rows with flags 3"} {
 		if counts[event] == 0 && counts["comparisons"] > 1000 {
 			t.Errorf("no history had any of these: %s", event)
 		}
@@ -56,7 +57,8 @@ var reads = [][]string{{"in/"}, {"in/", "more/"}, {"in/", "more/1", "zone"}, {"a
 
 func newHistory(t *testing.T, seed int) *history {
 	h := &history{rand: rand.New(rand.NewPCG(uint64(seed), 2)), isLongAway: seed%5 == 1}
-	h.world = newWorld(t, 3, []epoch.Format{epoch.Format8, epoch.Format9, epoch.Format10}[seed%3])
+	h.world = newWorld(t, 3, []epoch.Format{epoch.Format8, epoch.Format9, epoch.Format10, epoch.Format11, epoch.Format11}[seed/5%5])
+	h.isOldProtocol = seed%3 == 0
 	if seed%2 == 1 {
 		h.sizes = Sizes{NewsBytes: 600, PieceBytes: 150, MemtableBytes: 1}
 	}
@@ -200,7 +202,10 @@ func (h *history) act(d *node) {
 	switch n := h.rand.IntN(100); {
 	case n < 3:
 		if h.step > 80 {
-			h.format = snapshot.NewestFormat
+			if h.format = snapshot.NewestFormat; h.isOldProtocol { // as an upgraded depot would
+				h.leaf.hangUp()
+				h.isOldProtocol = false
+			}
 		}
 		d.compact(h.depots[:h.step%4]...)
 	case n < 13:

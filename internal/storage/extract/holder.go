@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/codec/stream"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -40,6 +41,8 @@ type Holder struct {
 	live       stream.Decoder
 	refill     *refill
 	drafts     drafts
+	staging    staging
+	spellsOut  bool // see [errNotHeld]
 	// distrusts says that a difference from the extract has failed, so the next must be from nothing.
 	distrusts bool
 	// headInDoubt says that a restart may find a newer layer than the one shown, so that news must not be added to this one.
@@ -55,6 +58,7 @@ type Holder struct {
 	// See [Holder.TakeNeeds] and [Holder.GiveUp].
 	needs []store.Need
 	lost  clock.Vector
+	expectations
 }
 
 // shown is a layer as of its last whole update.
@@ -69,7 +73,7 @@ type shown struct {
 // Open opens a partial leaf's store, and its holder. The caller must close the store first, and then that.
 func Open(ctx context.Context, cfg store.Config, of share.Share, sizes Sizes) (*store.Store, *Holder, error) {
 	disk := vfs.SparingReserve(cfg.FS)
-	h := &Holder{name: cfg.Name, disk: disk, keys: keysOf(of), encoded: of.Encode(), sizes: sizes.withDefaults(), drafts: drafts{disk: disk}, lost: clock.Vector{}}
+	h := &Holder{name: cfg.Name, disk: disk, keys: keysOf(of), encoded: of.Encode(), sizes: sizes.withDefaults(), drafts: drafts{disk: disk}, staging: staging{disk: disk}, lost: clock.Vector{}}
 	h.extracted.Store(&h.keys)
 	err := h.openLayers()
 	if cfg.Partial = h; err == nil {
@@ -84,7 +88,7 @@ func Open(ctx context.Context, cfg store.Config, of share.Share, sizes Sizes) (*
 	if h.keepOnly(h.find(id).layer); id.Number > 0 && len(h.shown) == 0 {
 		h.raiseDamage()
 	}
-	if err := cmp.Or(h.drafts.clear(), h.sweep()); err != nil {
+	if err := cmp.Or(h.drafts.clear(), h.staging.clear(), h.sweep()); err != nil {
 		cfg.Log.Warn("could not delete what the last refill left", "error", err)
 	}
 	return h.store, h, nil
@@ -143,7 +147,7 @@ func (h *Holder) Complete(v *view.View) error {
 	}
 	v.Told = s.told
 	v.Overlay.Join(s.changes, s.layer.number, s.reversals)
-	if v.Snapshot.Manifest().Extract.Keys == h.encoded { // of a prefix that it has lost, only its own changes are left, until an epoch has them
+	if h.isForShare(v.Snapshot.Manifest()) { // of a prefix that it has lost, only its own changes are left, until an epoch has them
 		v.Overlay.Hide(func(key string) bool { return key < crdt.SystemPrefix && !h.keys.Read.Has(key) })
 	}
 	return nil
@@ -237,10 +241,14 @@ func (h *Holder) soundLayer() *layer {
 }
 
 // Position says what the leaf holds, for [Source.Seek]. It gives up any refill that is under way, but keeps its pieces.
-func (h *Holder) Position() []byte {
+// A full one is for an upstream that speaks protocol 12.
+func (h *Holder) Position(isFull bool) []byte {
 	h.abandon()
 	if len(h.drafts.list) >= maxDrafts {
 		h.drafts.forget()
+	}
+	if len(h.staging.starts) >= maxDrafts {
+		h.staging.forget()
 	}
 	id, m := h.store.Epoch()
 	p := position{epoch: id, own: clock.Vector{}, drafts: h.drafts.ends()}
@@ -260,7 +268,25 @@ func (h *Holder) Position() []byte {
 			h.raiseDamage()
 		}
 	}
+	if p.isFull = isFull; isFull {
+		p.courses, p.allCourses = h.heldCourses(m)
+		p.drafted, p.expected = coursesReaching(h.drafts.cuts, h.drafts.known.courses), h.takeExpected()
+		p.stage, p.spellsOut, p.isLean = h.staging.stage, h.spellsOut, isLean(m)
+	}
 	return p.encode()
+}
+
+func (h *Holder) heldCourses(m *snapshot.Manifest) (_ heldCourses, all int) {
+	if m == nil {
+		return nil, 0
+	} else if !isLean(m) {
+		return nil, m.Cuts.Len()
+	}
+	cuts := m.Cuts
+	if l := h.layer(); l != nil && l.told.Writers != nil {
+		cuts = l.told.Writers.Cuts
+	}
+	return coursesReaching(cuts.Len(), cuts.Courses()), 0
 }
 
 func (h *Holder) distrust() {
@@ -269,7 +295,7 @@ func (h *Holder) distrust() {
 }
 
 func (h *Holder) pastCuts() string {
-	if _, m := h.store.Epoch(); m != nil {
+	if _, m := h.store.Epoch(); m != nil && !isLean(m) {
 		return m.Cuts.Encoded(m.Cuts.Len())
 	}
 	return ""

@@ -1,11 +1,14 @@
 package extract
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
@@ -18,6 +21,17 @@ type keys struct {
 	stored share.Prefixes
 }
 
+// isLean reports whether an epoch's extracts know only some writers: see meeting.go.
+func isLean(m *snapshot.Manifest) bool { return m != nil && !m.Format.Before(epoch.Format11) }
+
+// in leaves out the writers' introductions, if the extracts of an epoch have none.
+func (k *keys) in(m *snapshot.Manifest) *keys {
+	if !isLean(m) {
+		return k
+	}
+	return &keys{k.Share, slices.DeleteFunc(slices.Clone(k.stored), view.IsIntroduction)}
+}
+
 func keysOf(s share.Share) keys {
 	if !s.IsPartial() {
 		return keys{} // that of a leaf with no extract
@@ -25,6 +39,9 @@ func keysOf(s share.Share) keys {
 	// These four name only depots, writers, changes and hashes.
 	all := append([]string{view.RosterPrefix, view.IntroductionPrefix, crdt.GivenUpPrefix, store.ListedPrefix}, s.Read...)
 	for _, prefix := range s.Read {
+		if s.Files && !strings.Contains(prefix, view.FileSeparator) {
+			all = append(all, view.FilePrefix+prefix)
+		}
 		if names, _, some := zonesUnder(prefix); some {
 			all = append(all, zone.RecordPrefix+names, zone.GrantPrefix+names)
 		}
@@ -35,6 +52,14 @@ func keysOf(s share.Share) keys {
 		}
 	}
 	return keys{s, share.PrefixesOf(all...)}
+}
+
+// withFiles is the same share, with or without its files' descriptions. Release 0.4.0 knows of none, at
+// either end of a link, so an upstream adds them only in format 11, and for a leaf that is upgraded.
+func (k *keys) withFiles(files bool) keys {
+	s := k.Share
+	s.Files = files
+	return keysOf(s)
 }
 
 // zonesUnder returns how the names of the zones that a prefix meets must start, taking each with its slash.
@@ -63,6 +88,9 @@ func endOf(prefix string) string {
 func (k *keys) checkWrite(key string) error {
 	if key < crdt.SystemPrefix {
 		return k.CheckWrite(key)
+	}
+	if name, isFile := strings.CutPrefix(key, view.FilePrefix); isFile {
+		return k.CheckWrite(view.FileKey(name))
 	}
 	for _, prefix := range []string{zone.RecordPrefix, zone.GrantPrefix, zone.LapsingPrefix + api.HomePrefix, zone.ReceiptsPrefix} {
 		if rest, isHomes := strings.CutPrefix(key, prefix); isHomes {

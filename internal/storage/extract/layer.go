@@ -67,13 +67,13 @@ func readHead(disk vfs.FS, number uint64) (l *layer, flushed clock.Vector, err e
 	l.extract, l.cut, flushed, l.logNumber = epoch.ReadID(r), clock.ReadVector(r), clock.ReadVector(r), r.Uvarint()
 	var all news
 	all.readTold(r)
-	l.told = &all.told
+	l.told, all.told.Writers = &all.told, readWriters(r)
 	return l, flushed, r.Done()
 }
 
 func (l *layer) encodeHead(logNumber uint64) []byte {
 	b := wire.AppendUvarint(l.clock().Append(l.cut.Append(l.extract.Append(nil))), logNumber)
-	return (&news{told: *l.told, restates: true}).appendTold(b)
+	return appendWriters((&news{told: *l.told, restates: true}).appendTold(b), l.told.Writers)
 }
 
 func openLayer(disk vfs.FS, number uint64, sizes Sizes) (*layer, error) {
@@ -94,8 +94,12 @@ func openLayer(disk vfs.FS, number uint64, sizes Sizes) (*layer, error) {
 func (l *layer) replay(flushed clock.Vector) error {
 	lacksTables := !l.clock().Includes(flushed)
 	found, err := wal.Read(l.disk, l.logName(l.logNumber), func(part string) error {
+		met, part, err := splitMeeting(part)
+		if err != nil {
+			return err
+		}
 		n, err := decodeNews(part)
-		if err == nil {
+		if n.met = met; err == nil {
 			_, err = l.add(&n)
 		}
 		return err
@@ -115,11 +119,29 @@ func (l *layer) clock() clock.Vector {
 
 // add takes news in, and does no I/O. It returns the transactions whose rulings that changes.
 func (l *layer) add(n *news) (reversed []clock.Dot, err error) {
-	if err := l.changes.Apply(n.fromTheStart()); err != nil {
+	known, err := l.knowing(n.met)
+	if err == nil {
+		err = l.changes.Apply(n.fromTheStart())
+	}
+	if err != nil {
 		return nil, err
 	}
-	l.told, reversed = n.after(l.told)
+	if l.told, reversed = n.after(l.told); known != nil {
+		l.told.Writers, l.cut = known, known.Cut
+	}
 	return reversed, nil
+}
+
+// knowing is what the layer would know of writers after a meeting.
+func (l *layer) knowing(met meeting) (*view.Writers, error) {
+	if len(met.cut) == 0 {
+		return l.told.Writers, nil
+	} else if l.told.Writers == nil {
+		return nil, errOutOfTurn
+	}
+	a := acquaintanceOf(l.told, nil)
+	err := a.add(met)
+	return a.writers(l.told.Writers.Cuts.Len()), err
 }
 
 // maxLogBytes bounds a log whose news has few rows.

@@ -20,9 +20,12 @@ type news struct {
 	// told has the rulings that are new or changed. The rest of it counts only if restates is set, and its rules only if it has any.
 	told     view.Told
 	restates bool
+	met      meeting
 }
 
-func (n *news) isEmpty() bool { return len(n.spans)+len(n.told.Rulings) == 0 && !n.restates }
+func (n *news) isEmpty() bool {
+	return len(n.spans)+len(n.told.Rulings)+len(n.met.cut) == 0 && !n.restates
+}
 
 // after returns what a leaf has been told once it has the news. Reversed is the transactions whose rulings have changed.
 func (n *news) after(before *view.Told) (_ *view.Told, reversed []clock.Dot) {
@@ -174,6 +177,14 @@ func (n *news) fromTheStart() []crdt.Span {
 	spans := slices.Clone(n.spans)
 	for i := range spans {
 		spans[i].From = 0
+	}
+	return append(spans, spansUpto(n.met.cut)...)
+}
+
+// spansUpto bring a layer's clock to a cut.
+func spansUpto(cut clock.Vector) (spans []crdt.Span) {
+	for _, d := range cut.Dots() {
+		spans = append(spans, crdt.Span{Writer: d.Writer, To: d.Seq})
 	}
 	return spans
 }

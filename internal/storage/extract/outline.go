@@ -19,6 +19,9 @@ func pastCutsOf(encoded string) pastCuts {
 
 // appendOutline leaves out the past cuts that the leaf holds, which are most of an old swarm's manifest. It returns what the leaf will then hold.
 func appendOutline(b []byte, outline *snapshot.Manifest, held pastCuts) ([]byte, pastCuts) {
+	if isLean(outline) { // which has only their number
+		return append(codec.AppendTextColumn(outline.ID().Append(b), outline.Encode()), 0, 0), pastCuts{}
+	}
 	cuts := outline.Cuts.Encoded(outline.Cuts.Len())
 	if held.bytes > uint64(len(cuts)) || pastCutsOf(cuts[:held.bytes]) != held {
 		held.bytes = 0
@@ -38,7 +41,7 @@ func readOutline(r *wire.Reader, held string) (*snapshot.Manifest, error) {
 	if r.Done() != nil || kept > uint64(len(held)) || outline.Extract == nil {
 		return nil, wire.ErrMalformed
 	}
-	if cuts := held[:kept] + more; cuts != "" {
+	if cuts := held[:kept] + more; cuts != "" && !isLean(outline) {
 		outline.Cuts, err = crdt.DecodeCuts(cuts)
 	}
 	return outline, err

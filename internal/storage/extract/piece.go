@@ -123,7 +123,7 @@ func openPiece(part string) (*pieceReader, error) {
 	for i := range p.cols {
 		p.cols[i] = wire.NewReader(codec.ReadColumn(r, maxPartBytes))
 	}
-	if kind != partPiece || r.Done() != nil {
+	if kind != partPiece && kind != partSpare || r.Done() != nil {
 		return nil, errBadPiece
 	}
 	return p, nil

@@ -19,6 +19,11 @@ type Inspector struct {
 func (in *Inspector) Plain(part string) (_ string, err error) {
 	texts := []string{part}
 	in.last = news{}
+	if _, part, err = splitMeeting(part); err != nil {
+		return "", err
+	} else if len(part) > 2 && part[0] == partRows {
+		part = part[2:]
+	}
 	switch r := wire.NewReader(part); r.Byte() {
 	case partNews, partLive:
 		if in.last, err = decodeLive(&in.live, part); err != nil {
@@ -30,7 +35,7 @@ func (in *Inspector) Plain(part string) (_ string, err error) {
 	case partBegin:
 		epoch.ReadID(r)
 		texts = append(texts, codec.ReadColumn(r, maxPartBytes))
-	case partPiece:
+	case partPiece, partSpare:
 		piece, err := openPiece(part)
 		if err != nil {
 			return "", err

@@ -21,6 +21,16 @@ type position struct {
 	// told and own are the clocks of its two overlays, beyond the cut.
 	told, own clock.Vector
 	drafts    []draftEnd // oldest first
+
+	// The rest is known only if isFull is set.
+	isFull bool
+	// courses are those that show, and drafted those that came with a refill that was cut short. See [introducer.allCourses] too.
+	courses, drafted heldCourses
+	allCourses       int
+	expected         clock.Vector // see [expectations]
+	stage            stage
+	// spellsOut asks for no spare pieces. IsLean says that its extract is, so that it has the names of that one's writers.
+	spellsOut, isLean bool
 }
 
 // draftEnd says that a refill was cut short once it had brought the keys up to one to an epoch.
@@ -59,7 +69,12 @@ func (p *position) resumesAfter(to epoch.ID) string {
 }
 
 func (p *position) encode() []byte {
-	b := wire.AppendBool(wire.AppendString(p.epoch.Append([]byte{version}), p.extracted.Encode()), p.sound)
+	b := []byte{version}
+	if p.isFull {
+		b = wire.AppendUvarint(p.drafted.append(p.courses.append([]byte{fullVersion})), uint64(p.allCourses))
+		b = wire.AppendBool(wire.AppendBool(p.stage.append(p.expected.Append(b)), p.spellsOut), p.isLean)
+	}
+	b = wire.AppendBool(wire.AppendString(p.epoch.Append(b), p.extracted.Encode()), p.sound)
 	b = wire.AppendUint64(wire.AppendUvarint(b, p.cuts.bytes), p.cuts.hash)
 	b = p.own.Append(p.told.Append(b))
 	for _, d := range p.drafts {
@@ -70,7 +85,12 @@ func (p *position) encode() []byte {
 
 func decodePosition(encoded string) (p position, err error) {
 	r := wire.NewReader(encoded)
-	if r.Byte() != version {
+	switch r.Byte() {
+	case fullVersion:
+		p.isFull, p.courses, p.drafted, p.allCourses = true, readHeldCourses(r), readHeldCourses(r), int(min(r.Uvarint(), maxPartBytes))
+		p.expected, p.stage, p.spellsOut, p.isLean = clock.ReadVector(r), readStage(r), r.Bool(), r.Bool()
+	case version:
+	default:
 		r.Fail()
 	}
 	p.epoch = epoch.ReadID(r)

@@ -3,6 +3,7 @@ package extract
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -46,7 +47,10 @@ type world struct {
 	drawn  clock.WriterID
 	format epoch.Format // of the next fold
 	sizes  Sizes
-	depots []*node
+	// isOldProtocol has the leaf give positions as it does to release 0.4.0, until the swarm leaves that one's format.
+	isOldProtocol bool
+	depots        []*node
+	absent        []epoch.Absence // in the next fold
 	// The newest epoch, and its ranges.
 	manifest *snapshot.Manifest
 	ranges   [][]byte
@@ -191,7 +195,7 @@ func (n *node) compact(returners ...*node) {
 	parent, m := n.Epoch()
 	cut := n.ClockToSend()
 	n.NoteSent(clock.Dot{Writer: n.Writer(), Seq: cut[n.Writer()]})
-	plan := epoch.Plan{Cut: cut, Voters: m.Voters, Time: n.w.now, Format: n.w.format}
+	plan := epoch.Plan{Cut: cut, Voters: m.Voters, Time: n.w.now, Format: n.w.format, Absent: n.w.absent}
 	for _, d := range cut.Beyond(m.Cut).Dots() {
 		if m.Format != epoch.Format8 && slices.ContainsFunc(returners, func(r *node) bool { return r.Writer() == d.Writer }) {
 			plan.Dropping = append(plan.Dropping, clock.Dot{Writer: d.Writer, Seq: m.Cut[d.Writer]})
@@ -225,7 +229,8 @@ func (n *node) pullSome(from *node, parts int) error {
 	if n.upstream != from {
 		n.hangUp()
 		n.upstream, n.source = from, NewSource(from.Store, n.share, n.w.sizes)
-		check(n.source.Seek(string(n.holder.Position())))
+		n.source.Name = n.cfg.Name
+		check(n.source.Seek(string(n.holder.Position(!n.w.isOldProtocol || n.w.format == snapshot.NewestFormat))))
 	}
 	for isLast := false; !isLast; parts-- {
 		part, last, err := n.source.Next(ctx)
@@ -239,7 +244,10 @@ func (n *node) pullSome(from *node, parts int) error {
 			err = n.holder.Apply(ctx, string(part))
 		}
 		if err != nil {
-			n.hangUp()
+			if n.hangUp(); errors.Is(err, errNotHeld) {
+				n.w.counts["not held"]++
+				return n.pullSome(from, parts)
+			}
 			return err
 		}
 	}
@@ -252,7 +260,15 @@ func (n *node) pullSome(from *node, parts int) error {
 // inspect searches a part, as it came and as it unpacks, for anything of another key's.
 func (n *node) inspect(part string) {
 	n.received += len(part)
-	n.w.counts[[]string{partNews: "news", partLive: "live news", partBegin: "refills", partPiece: "pieces", partCommit: "commits"}[part[0]]]++
+	met, rest, err := splitMeeting(part)
+	check(err)
+	n.w.counts["courses"] += len(met.courses)
+	n.w.counts[[]string{
+		partNews: "news", partLive: "live news", partBegin: "refills", partPiece: "pieces", partCommit: "commits", partRows: "rows", partSpare: "spare pieces",
+	}[rest[0]]]++
+	if rest[0] == partRows {
+		n.w.counts[fmt.Sprint("rows with flags ", rest[1])]++
+	}
 	if text := must(n.inspector.Plain(part)); strings.Contains(text, secret) {
 		n.w.t.Fatalf("the leaf was sent %q", text)
 	}

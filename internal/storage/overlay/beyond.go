@@ -19,11 +19,26 @@ type Rest struct {
 func (v *View) Beyond(cut clock.Vector) Rest {
 	r := Rest{view: v}
 	for s := range v.excerpts {
-		if s.table == nil || len(beyond(cut, layer{extent: s.table.extent})) > 0 {
+		if !s.isWithin(cut) {
 			r.excerpts = append(r.excerpts, s)
 		}
 	}
 	return r
+}
+
+// isWithin reports whether it is a table of which a clock covers all.
+func (s *excerpt) isWithin(cut clock.Vector) bool {
+	return s.table != nil && len(beyond(cut, layer{extent: s.table.extent})) == 0
+}
+
+// TableEntries counts all those of its tables.
+func (r Rest) TableEntries() (entries int64) {
+	for _, s := range r.excerpts {
+		if s.table != nil {
+			entries += s.table.entries
+		}
+	}
+	return entries
 }
 
 // Get is [View.Get].

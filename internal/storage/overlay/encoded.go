@@ -14,13 +14,28 @@ import (
 // All of a document, even its key, lasts only until the next.
 func (v *View) ToFold(ctx context.Context, cut clock.Vector, from string) (iter.Seq2[crdt.Doc, error], error) {
 	excerpts, sifts, err := v.upto(cut)
-	return scanEncoded(ctx, excerpts, sifts, from), err
+	return scanEncoded(ctx, excerpts, sifts, keyRange{from: from}), err
 }
 
-// scanEncoded is the scan of [View.ToFold], and of a merge.
-func scanEncoded(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts, from string) iter.Seq2[crdt.Doc, error] {
+// Roughly returns a [View.ToFold] for the keys from one up to another, which needs no exact cut. It has no change
+// beyond the cut, but it lacks those that have yet to arrive, and the entries that a later change has been joined over.
+func (v *View) Roughly(cut clock.Vector) func(ctx context.Context, from, end string) iter.Seq2[crdt.Doc, error] {
+	wanted := extent{}
+	for w, seq := range cut {
+		if from := v.clock.cut[w]; from < seq {
+			wanted[w] = interval{from, seq}
+		}
+	}
+	excerpts, _ := v.nearly(wanted)
+	return func(ctx context.Context, from, end string) iter.Seq2[crdt.Doc, error] {
+		return scanEncoded(ctx, excerpts, nil, keyRange{from, end})
+	}
+}
+
+// scanEncoded is the scan of [View.ToFold], and of a merge. With sifts it reads on to the last key.
+func scanEncoded(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts, keys keyRange) iter.Seq2[crdt.Doc, error] {
 	if len(sifts) > 0 {
-		return scan(ctx, excerpts, sifts, from)
+		return scan(ctx, excerpts, sifts, keys.from)
 	}
 	return func(yield func(crdt.Doc, error) bool) {
 		lists, excerpts := new(encodedLists), slices.Clone(excerpts)
@@ -29,7 +44,7 @@ func scanEncoded(ctx context.Context, excerpts []excerpt, sifts crdt.Sifts, from
 				s.lists = lists
 			}
 		}
-		for doc, err := range scanKeys(ctx, excerpts, nil, keyRange{from: from}) {
+		for doc, err := range scanKeys(ctx, excerpts, nil, keys) {
 			if len(lists.lists) > 0 {
 				doc.Encoded = lists
 			}
@@ -87,12 +102,12 @@ func (e *encodedLists) JoinWith(more []crdt.Entry) ([]crdt.Entry, error) {
 	return joined, nil
 }
 
-// listCursor is a [cursor] that hands over a table's lists as they are, and has no entries. It reads on to the last key.
+// listCursor is a [cursor] that hands over a table's lists as they are, and has no entries.
 type listCursor struct {
 	*tableCursor
 	lists  *encodedLists
-	ahead  []byte // the stored blocks from the next on
-	stored []byte // the room for those
+	ahead  []byte  // the stored blocks from the next on
+	stored *[]byte // the room for those
 	raw    []byte
 }
 
@@ -100,7 +115,7 @@ type listCursor struct {
 const aheadBytes = 128 << 10
 
 func (c *listCursor) advance() (key string, ok bool, err error) {
-	for c.block.Len() > 0 || c.next < len(c.table.blocks) {
+	for c.block.Len() > 0 || c.needs(c.next) {
 		if c.block.Len() == 0 {
 			if err := c.load(); err != nil {
 				return "", false, err
@@ -110,28 +125,32 @@ func (c *listCursor) advance() (key string, ok bool, err error) {
 			return "", false, c.damage()
 		}
 		if key >= c.keys.from {
-			return key, true, nil
+			return key, !c.keys.endsBy(key), nil
 		}
 	}
 	return "", false, nil
+}
+
+func (c *listCursor) needs(block int) bool {
+	return block < len(c.table.blocks) && !c.keys.endsBy(c.table.firstKey(block))
 }
 
 func (c *listCursor) load() error {
 	blocks := c.table.blocks[c.next:]
 	if len(c.ahead) == 0 {
 		bytes := int(blocks[0].length)
-		for i := 1; i < len(blocks) && bytes+int(blocks[i].length) <= aheadBytes; i++ {
+		for i := 1; c.needs(c.next+i) && bytes+int(blocks[i].length) <= aheadBytes; i++ {
 			bytes += int(blocks[i].length)
 		}
-		c.stored = slices.Grow(c.stored[:0], bytes)[:bytes]
-		if err := c.table.readAt(c.stored, blocks[0].offset); err != nil {
+		*c.stored = slices.Grow((*c.stored)[:0], bytes)[:bytes]
+		if err := c.table.readAt(*c.stored, blocks[0].offset); err != nil {
 			return err
 		}
-		c.ahead = c.stored
+		c.ahead = *c.stored
 	}
 	block, raw, err := c.table.unpack(c.raw[:0], c.ahead[:blocks[0].length], c.next)
-	if c.block, c.raw, c.ahead = *wire.NewReader(block), raw, c.ahead[blocks[0].length:]; len(c.stored) > crdt.BulkyBytes {
-		c.stored, c.ahead = nil, nil
+	if c.block, c.raw, c.ahead = *wire.NewReader(block), raw, c.ahead[blocks[0].length:]; len(*c.stored) > crdt.BulkyBytes {
+		*c.stored, c.ahead = nil, nil
 	}
 	c.next++
 	return err

@@ -32,14 +32,14 @@ func (x extent) overlaps(o extent) bool {
 }
 
 // splits reports whether x runs past the end of some interval of wanted, having
-// begun before it.
-func (x extent) splits(wanted extent) bool {
+// begun before it. It returns that end, for the least such writer.
+func (x extent) splits(wanted extent) (at clock.Dot, splits bool) {
 	for w, i := range wanted {
-		if x[w].straddles(i.to) {
-			return true
+		if x[w].straddles(i.to) && (!splits || w < at.Writer) {
+			at, splits = clock.Dot{Writer: w, Seq: i.to}, true
 		}
 	}
-	return false
+	return at, splits
 }
 
 // begunBy reports whether the clock covers any of the changes.

@@ -148,7 +148,7 @@ func (o *Overlay) build(ctx context.Context, v *version, number uint64, x extent
 	sifts := o.sifts.among(x)
 	o.mu.Unlock()
 	runs := o.carry(v, excerpts, sifts)
-	docs := pruned(scanEncoded(ctx, excerpts, sifts, ""))
+	docs := pruned(scanEncoded(ctx, excerpts, sifts, keyRange{}))
 	if len(inputs) > 1 {
 		docs = o.untilOutdated(v, docs)
 	}

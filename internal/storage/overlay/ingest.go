@@ -46,6 +46,23 @@ func (o *Overlay) Takes(run crdt.Span) bool {
 	return run.From <= held && held < run.To && o.settledUpto(run.Writer) == held
 }
 
+// TakesOnceSettled reports that only memtables stand in a run's way, and that no [Overlay.Pin] needs them.
+func (o *Overlay) TakesOnceSettled(run crdt.Span) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	held := o.clock.seq(run.Writer)
+	return run.From <= held && held < run.To && o.settledUpto(run.Writer) < held && o.pins == 0
+}
+
+// Settle lets go of the memtables that have been flushed, unless they are pinned. No cut among their changes is then exact.
+func (o *Overlay) Settle() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.pins == 0 {
+		o.installKeeping(o.version.layers, 0)
+	}
+}
+
 // settledUpto is a writer's last change in the cut, or in a layer that has only a table. It needs mu.
 func (o *Overlay) settledUpto(w clock.WriterID) clock.Seq {
 	last := o.clock.cut[w]

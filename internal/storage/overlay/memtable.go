@@ -117,12 +117,15 @@ func (m *memtable) floor(wanted extent) position {
 	return 0
 }
 
-// splits reports whether an interval of wanted ends inside a span.
-func (m *memtable) splits(wanted extent) bool {
+// splits finds a span inside which an interval of wanted ends.
+func (m *memtable) splits(wanted extent) (_ wideSpan, splits bool) {
 	m.mu.RLock()
 	wide := m.wide
 	m.mu.RUnlock()
-	return slices.ContainsFunc(wide, func(s wideSpan) bool { return s.straddles(wanted[s.writer].to) })
+	if i := slices.IndexFunc(wide, func(s wideSpan) bool { return s.straddles(wanted[s.writer].to) }); i >= 0 {
+		return wide[i], true
+	}
+	return wideSpan{}, false
 }
 
 type memtableSize struct{ bytes, rows, changes, heaviest int }

@@ -252,6 +252,7 @@ type Stats struct {
 	Entries   int64 // a slot counts once for each time that it is stored
 	Frozen    int   // memtables that wait for Flush
 	Tables    int
+	OfRuns    int // those of them that keep runs as they came
 }
 
 // Stats leaves out what only open views keep alive.
@@ -273,6 +274,7 @@ func (o *Overlay) Stats() Stats {
 			continue
 		}
 		s.Tables++
+		s.OfRuns += min(len(l.table.runs), 1)
 		s.Entries += l.table.entries
 		s.DiskBytes += l.table.fileBytes
 		s.MemBytes += l.table.memBytes()

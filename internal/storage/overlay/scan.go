@@ -50,7 +50,7 @@ func (s excerpt) cursor(keys keyRange, room *joiner) cursor {
 		return s.run
 	}
 	if s.lists != nil {
-		return &listCursor{tableCursor: s.table.cursor(keys, window{}, new(joiner)), lists: s.lists}
+		return &listCursor{tableCursor: s.table.cursor(keys, window{}, new(joiner)), lists: s.lists, stored: &room.bytes}
 	}
 	if s.table != nil {
 		return s.table.cursor(keys, s.window, room)

@@ -102,6 +102,11 @@ func (v *View) HasSifts(w clock.WriterID) bool { return len(v.sifts.all[w]) > 0 
 // SpentSifts counts the sifts that have taken back transactions which the overlay held.
 func (v *View) SpentSifts() uint64 { return v.sifts.lateSpent }
 
+// MayTakeBack reports whether a sift that a clock lacks has taken back any of the transactions that it covers.
+func (v *View) MayTakeBack(had clock.Vector) bool {
+	return len(v.sifts.all.Where(func(s *crdt.Sift) bool { return s.TakesTransactions() && !had.Covers(s.Dot) && s.From < had[s.Writer] })) > 0
+}
+
 // HasTakenBack reports whether an entry, or a notice, is of a transaction that any sift has taken back.
 func (v *View) HasTakenBack(e *crdt.Entry) bool { return v.sifts.all.TakeBack(e) }
 

@@ -107,6 +107,10 @@ func (o *Overlay) install(layers []layer) {
 	if o.pins > 0 {
 		keep += o.opts.PinnedMemtables
 	}
+	o.installKeeping(layers, keep)
+}
+
+func (o *Overlay) installKeeping(layers []layer, keep int) {
 	layers = slices.Clone(layers)
 	for i, l := range slices.Backward(layers) {
 		if !l.frozen() {

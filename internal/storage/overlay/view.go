@@ -182,6 +182,15 @@ func (v *View) UptoFrom(ctx context.Context, cut clock.Vector, from string) (ite
 	return scan(ctx, excerpts, sifts, from), nil
 }
 
+// Between is like Upto, but may leave out any change that an earlier clock covers.
+func (v *View) Between(ctx context.Context, had, cut clock.Vector) (iter.Seq2[crdt.Doc, error], error) {
+	excerpts, sifts, err := v.upto(cut)
+	if err != nil {
+		return nil, err
+	}
+	return scan(ctx, slices.DeleteFunc(excerpts, func(s excerpt) bool { return s.isWithin(had) }), sifts, ""), nil
+}
+
 func (v *View) upto(cut clock.Vector) ([]excerpt, crdt.Sifts, error) {
 	wanted := extent{}
 	for _, d := range cut.Dots() {
@@ -207,24 +216,35 @@ func (v *View) exactly(wanted extent) ([]excerpt, error) {
 	if v.version.err != nil {
 		return nil, v.version.err
 	}
-	var excerpts []excerpt
+	excerpts, err := v.nearly(wanted)
+	if err != nil {
+		return nil, err
+	}
+	return excerpts, nil
+}
+
+// nearly is exactly, but makes do with a layer in which wanted changes have been joined with later ones, and only says so.
+func (v *View) nearly(wanted extent) (excerpts []excerpt, inexact error) {
 	for _, l := range v.layers() {
 		if !l.extent.overlaps(wanted) {
 			continue
 		}
 		s := l.excerpt(window{wanted: wanted})
-		if l.extent.splits(wanted) {
-			if l.mem == nil || l.mem.splits(wanted) {
-				return nil, ErrInexact
+		if at, splits := l.extent.splits(wanted); splits {
+			if l.mem == nil {
+				inexact = fmt.Errorf("%w: at %s, in a table that goes on to %d", ErrInexact, at, l.extent[at.Writer].to)
+			} else if run, splits := l.mem.splits(wanted); splits {
+				inexact = fmt.Errorf("%w: in a run of writer %s, from %d to %d", ErrInexact, run.writer, run.from, run.to)
+			} else {
+				s = excerpt{mem: l.mem, window: window{wanted: wanted, limit: noLimit, raw: true}}
 			}
-			s = excerpt{mem: l.mem, window: window{wanted: wanted, limit: noLimit, raw: true}}
 		}
 		if l.mem == v.active {
 			s.window = v.bound(s.window)
 		}
 		excerpts = append(excerpts, s)
 	}
-	return excerpts, nil
+	return excerpts, inexact
 }
 
 // FitsOneRun reports whether [View.Runs] would give all of a writer's changes beyond the cut at once.

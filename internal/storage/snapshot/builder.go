@@ -90,11 +90,22 @@ func (b *Builder) Since(rng int) uint64 {
 
 // Difference implements [Source]. A range that proves damaged is missing again.
 func (b *Builder) Difference(ctx context.Context, rng int, since uint64) ([]byte, error) {
+	return b.serve(rng, func(blocks []block) ([]byte, error) {
+		return difference(b.newReader(ctx), b.primer, rng, blocks, since)
+	})
+}
+
+// TailPart implements [Source] likewise.
+func (b *Builder) TailPart(ctx context.Context, rng int) ([]byte, error) {
+	return b.serve(rng, func(blocks []block) ([]byte, error) { return tailPart(b.newReader(ctx), b.primer, rng, blocks) })
+}
+
+func (b *Builder) serve(rng int, encode func([]block) ([]byte, error)) ([]byte, error) {
 	blocks := b.verified(rng)
 	if blocks == nil {
 		return nil, fmt.Errorf("range %d of epoch %s has not been built", rng, b.id)
 	}
-	out, err := difference(b.newReader(ctx), b.primer, rng, blocks, since)
+	out, err := encode(blocks)
 	if errors.Is(err, vfs.ErrDamaged) {
 		b.set(rng, nil)
 	}
@@ -116,28 +127,34 @@ func (b *Builder) set(rng int, blocks []block) {
 // [ErrMismatch] means a bad difference and [vfs.ErrDamaged] a bad base: either
 // way, fetch the range whole. The difference must not change afterwards.
 func (b *Builder) Apply(ctx context.Context, rng int, since uint64, difference []byte) error {
+	return b.ApplyWith(ctx, rng, since, difference, nil)
+}
+
+// ApplyWith is Apply for a difference that has been through [WithoutTail], unless the tail is nil.
+// The fault may then be the tail's, so after [ErrMismatch] the next thing to try is the difference as it was.
+func (b *Builder) ApplyWith(ctx context.Context, rng int, since uint64, difference []byte, tail Tail) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
-	if err := b.apply(ctx, rng, since, difference); err != nil {
+	if err := b.apply(ctx, rng, since, difference, tail); err != nil {
 		return fmt.Errorf("build range %d of epoch %s: %w", rng, b.id, err)
 	}
 	return nil
 }
 
-func (b *Builder) apply(ctx context.Context, rng int, since uint64, difference []byte) error {
+func (b *Builder) apply(ctx context.Context, rng int, since uint64, difference []byte, tail Tail) error {
 	if err := errors.Join(b.failed, ctx.Err()); err != nil || b.Has(rng) {
 		return err
 	}
 	if rng < 0 || rng >= len(b.manifest.Ranges) {
 		return ErrMismatch
 	}
-	blocks, err := b.decode(&pacer{ctx: ctx}, rng, since, wire.NewReader(column.StringOf(difference)))
+	blocks, err := b.decode(&pacer{ctx: ctx}, rng, since, column.StringOf(difference), tail)
 	if err == nil && summarise(blocks) != b.manifest.Ranges[rng] {
 		err = ErrMismatch
 	}
 	if err != nil {
 		b.job.discard()
-		if since != 0 && (errors.Is(err, ErrMismatch) || errors.Is(err, vfs.ErrDamaged)) {
+		if since != 0 && (errors.Is(err, ErrMismatch) && tail == nil || errors.Is(err, vfs.ErrDamaged)) {
 			b.set(rng, nil)
 		}
 		return err
@@ -152,8 +169,10 @@ func (b *Builder) apply(ctx context.Context, rng int, since uint64, difference [
 	return b.failed
 }
 
-func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([]block, error) {
-	if in.Byte() != differenceVersion || in.Uvarint() != since || in.Err() != nil {
+func (b *Builder) decode(pace *pacer, rng int, since uint64, difference string, tail Tail) ([]block, error) {
+	common := WithoutTail(b.manifest, difference)
+	in := wire.NewReader(common)
+	if in.Byte() != b.manifest.differenceVersion(since) || in.Uvarint() != since || in.Err() != nil {
 		return nil, ErrMismatch
 	}
 	old, ok := b.basisOf(rng, since)
@@ -168,12 +187,15 @@ func (b *Builder) decode(pace *pacer, rng int, since uint64, in *wire.Reader) ([
 		r.paths = old.manifest.Paths
 	}
 	w.restart(scanner{reader: r, manifest: old.manifest, blocks: old.blocks, sharing: true})
-	b.cells.start(in, b.primer, b.manifest.Ranges[rng])
-	var err error
+	b.cells.start(in, b.primer, b.manifest.Ranges[rng], since)
+	err := b.cells.startTail(pace.ctx, difference[len(common):], rng, tail)
+	if err != nil {
+		return nil, err
+	}
 	if since == 0 {
 		err = b.records.applyWhole(in, b.manifest.Ranges[rng], w)
 	} else {
-		err = b.records.apply(in, b.primer, rng, w)
+		err = b.records.apply(in, b.primer, rng, since, w)
 	}
 	if err == nil && (in.Err() != nil || !b.cells.done()) {
 		err = ErrMismatch

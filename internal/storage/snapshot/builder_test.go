@@ -245,3 +245,16 @@ func TestLosingCandidateIsNoBase(t *testing.T) {
 		steps[2].expect(t, must(b.Finish(t.Context())))
 	}
 }
+
+func TestAFullDiskKeepsNoOlderBuildForAFetchThatHasRecordedNothing(t *testing.T) {
+	_, snaps := history(t, 3, 40, 3)
+	_, base := diskWith(t, 3, snaps[0])
+	b := must(base.shelf.Build(t.Context(), snaps[1].Manifest(), base))
+	must(fill(t, b, snaps[1], b.Missing()[:1]))
+	b.Close()
+	for _, fetched := range []uint64{2, 3} {
+		if dropped := must(base.shelf.MakeRoom(only(base.ID()), fetched)); dropped != (fetched == 3) {
+			t.Errorf("for a fetch of epoch %d, the remains of epoch 2 were dropped: %v", fetched, dropped)
+		}
+	}
+}

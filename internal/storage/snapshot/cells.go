@@ -100,6 +100,26 @@ func (c cell) entries() wire.Reader {
 	return r
 }
 
+// hasWriter reports whether any entry's is among some positions, or is in no list.
+func (c cell) hasWriter(sought []bool) bool {
+	for r := c.entries(); ; r.Text() {
+		head, position := r.Byte(), r.Uvarint()
+		if position >= uint64(len(sought)) || sought[position] || r.Err() != nil {
+			return true
+		}
+		if head&entryNotLast == 0 {
+			return false
+		}
+		r.Uvarint()
+		if r.Uvarint(); head&entryTagged != 0 {
+			r.Uvarint()
+		}
+		if head&entryMarked != 0 {
+			clock.ReadDots(&r)
+		}
+	}
+}
+
 // beginCell starts a cell at the end of b. The caller appends its entries, and calls endCell.
 func beginCell(b []byte, l label, stamp uint64) []byte {
 	return wire.AppendUvarint(append(b, byte(l), byte(l>>8), 0), stamp)

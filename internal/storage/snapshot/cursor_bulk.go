@@ -3,10 +3,8 @@ package snapshot
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 )
 
@@ -19,22 +17,18 @@ func (s *Snapshot) BulkCursor(ctx context.Context) *Cursor {
 
 // Finder returns a move to the first document, from the cursor's own on, that may have an entry by one of some writers. It decodes none.
 func (c *Cursor) Finder(writers []clock.WriterID) func() bool {
-	var spelt []string
-	for _, w := range writers {
-		spelt = append(spelt, string(wire.AppendUint64(nil, uint64(w))))
+	mentions, sought := crdt.NewMentions(writers), []bool{false} // by position
+	for _, w := range c.scan.manifest.Writers {
+		sought = append(sought, slices.Contains(writers, w))
 	}
-	var e crdt.Entry
 	return func() bool {
 		for found := c.scan.peek(); found; found = c.scan.peek() {
-			if slices.ContainsFunc(spelt, func(w string) bool { return strings.Contains(c.scan.rec.body, w) }) {
+			if mentions.In(c.scan.rec.body) {
 				return true
 			}
 			for one, rest := splitCell(c.scan.currentCells()); one != ""; one, rest = splitCell(rest) {
-				for r := one.entries(); r.Len() > 0; {
-					e = crdt.Entry{Incarnation: clock.Dot{Writer: 1, Seq: 1}, Path: "\x00"} // any field will do
-					if readCellEntry(&r, &e, c.scan.manifest.Writers); r.Err() != nil || slices.Contains(writers, e.Writer) {
-						return true
-					}
+				if one.hasWriter(sought) {
+					return true
 				}
 			}
 			if c.scan.err == nil {

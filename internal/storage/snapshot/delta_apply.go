@@ -29,7 +29,7 @@ type recordDecoder struct {
 // apply has w write a range. Its old blocks must cover the range's keys. The
 // caller checks the range's hash; the checks here only keep a wrong delta from
 // taking more memory or time than a right one.
-func (dec *recordDecoder) apply(in *wire.Reader, p *primer, rng int, w *rewriter) error {
+func (dec *recordDecoder) apply(in *wire.Reader, p *primer, rng int, since uint64, w *rewriter) error {
 	want := p.Ranges[rng]
 	// Paths are sent spelt out, and a record may name one in no bytes of its own.
 	dec.in.Read(in, maxDeltaGrowth*want.bytes()+maxPathBytes*want.HotBytes/2, p.phrases)
@@ -40,7 +40,7 @@ func (dec *recordDecoder) apply(in *wire.Reader, p *primer, rng int, w *rewriter
 	dec.key = p.after(rng)
 	dec.entriesLeft = want.HotBytes / 2
 	dec.bits = dec.in.Bits(recordBits)
-	dec.dots.start(p)
+	dec.dots.start(p, since)
 	dec.values.Reset()
 
 	w.seek(p.after(rng) + "\x00")

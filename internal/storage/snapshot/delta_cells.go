@@ -86,22 +86,49 @@ func (p *patterns) learn(spelt string) (learnt pattern) {
 	return learnt
 }
 
+// cellWriter fills one set of those columns.
+type cellWriter struct {
+	cols   [cellColumns]column.Writer
+	bits   column.BitWriter
+	dots   primedDots
+	values [groups]column.ValueEncoder
+}
+
+func (w *cellWriter) start(p *primer, since uint64) {
+	for i := range w.cols {
+		w.cols[i].Bytes = w.cols[i].Bytes[:0]
+	}
+	for i := range w.values {
+		w.values[i].Reset()
+	}
+	w.bits.Reset()
+	w.dots.start(p, since)
+}
+
+func (w *cellWriter) group(n int) []column.Writer {
+	return w.cols[firstGroup+n*groupColumns:][:groupColumns]
+}
+
+func (w *cellWriter) appendTo(out []byte) []byte {
+	w.cols[cellBits].Bytes = w.bits.Finish()
+	return column.AppendAll(out, w.cols[:], cellMethod, nil)
+}
+
 // cellEncoder's memory serves one range after another.
 type cellEncoder struct {
 	number, since uint64
-	cols          [cellColumns]column.Writer
-	bits          column.BitWriter
-	dots          primedDots
-	values        [groups]column.ValueEncoder
-	patterns      patterns
-	codes         map[string]byte // of the known patterns, from 1
-	spelt         []byte
-	fresh         []cell
+	// The tail's values go apart if hasTail is set. With onlyTail, the common columns are left unfinished.
+	common, tail      cellWriter
+	hasTail, onlyTail bool
+	patterns          patterns
+	codes             map[string]byte // of the known patterns, from 1
+	spelt             []byte
+	fresh             []cell
 }
 
-// encode appends the blocks' cells whose stamps are later than since.
-func (enc *cellEncoder) encode(out []byte, r *reader, p *primer, blocks []block, since uint64) ([]byte, error) {
-	enc.start(p, since)
+// encode takes in the blocks' cells whose stamps are later than since.
+func (enc *cellEncoder) encode(r *reader, p *primer, blocks []block, since uint64, onlyTail bool) error {
+	enc.start(p, since, onlyTail)
 	var skipped uint64
 	for i := range blocks {
 		b := &blocks[i]
@@ -111,7 +138,7 @@ func (enc *cellEncoder) encode(out []byte, r *reader, p *primer, blocks []block,
 		}
 		rest, err := r.cellsOf(blocks[i:])
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for range b.docs {
 			var cells string
@@ -120,27 +147,22 @@ func (enc *cellEncoder) encode(out []byte, r *reader, p *primer, blocks []block,
 				skipped++
 				continue
 			}
-			enc.cols[cellSkips].Uvarint(skipped)
+			enc.common.cols[cellSkips].Uvarint(skipped)
 			skipped = 0
 			if !enc.document() {
-				return nil, r.damage(&b.cells.part, "is malformed")
+				return r.damage(&b.cells.part, "is malformed")
 			}
 		}
 	}
-	enc.cols[cellBits].Bytes = enc.bits.Finish()
-	return column.AppendAll(out, enc.cols[:], cellMethod, nil), nil
+	return nil
 }
 
-func (enc *cellEncoder) start(p *primer, since uint64) {
+func (enc *cellEncoder) start(p *primer, since uint64, onlyTail bool) {
 	enc.number, enc.since = p.Number, since
-	for i := range enc.cols {
-		enc.cols[i].Bytes = enc.cols[i].Bytes[:0]
+	enc.common.start(p, since)
+	if enc.hasTail, enc.onlyTail = p.HasTailPart(since), onlyTail; enc.hasTail {
+		enc.tail.start(p, since)
 	}
-	for i := range enc.values {
-		enc.values[i].Reset()
-	}
-	enc.bits.Reset()
-	enc.dots.start(p)
 	enc.patterns.reset()
 	enc.codes = map[string]byte{}
 }
@@ -162,12 +184,12 @@ func (enc *cellEncoder) choose(cells string) bool {
 func (enc *cellEncoder) document() bool {
 	var fields pattern
 	code := enc.codes[string(enc.spelt)]
-	enc.cols[cellPatterns].Byte(code)
+	enc.common.cols[cellPatterns].Byte(code)
 	if code != 0 {
 		fields = enc.patterns.known[code-1]
 	} else {
 		spelt := string(enc.spelt)
-		enc.cols[cellExtras].Text(spelt)
+		enc.common.cols[cellExtras].Text(spelt)
 		fields = enc.patterns.learn(spelt)
 		if len(enc.codes) < maxPatterns {
 			enc.codes[spelt] = byte(len(enc.patterns.known))
@@ -185,65 +207,94 @@ func (enc *cellEncoder) document() bool {
 
 // cell sends one field. Its stamp is likely to be the previous one.
 func (enc *cellEncoder) cell(c cell, group int, previous uint64) bool {
-	cols := enc.cols[firstGroup+group*groupColumns:][:groupColumns]
-	stamp := c.stamp()
-	cols[groupStamps].Varint(int64(previous - stamp))
-	r := c.entries()
+	stamps := &enc.common.group(group)[groupStamps]
+	if enc.hasTail && enc.tail.dots.writers.isOfTail(c) {
+		stamps.Varint(ofTail)
+		return enc.tail.entries(c, group)
+	}
+	stamps.Varint(int64(previous - c.stamp()))
+	return enc.onlyTail || enc.common.entries(c, group)
+}
+
+// entries reports whether they were well formed.
+func (w *cellWriter) entries(c cell, group int) bool {
+	cols, stamp, r := w.group(group), c.stamp(), c.entries()
 	for r.Len() > 0 {
 		head := r.Byte()
 		cols[groupHeads].Byte(head)
 		writer := r.Uvarint()
-		if writer >= uint64(len(enc.dots.writers.cuts)) {
+		if writer >= uint64(len(w.dots.writers.cuts)) {
 			return false
 		}
 		change := column.Change{Writer: uint32(writer), Seq: clock.Seq(r.Uvarint()), Time: int64(r.Uvarint())}
-		enc.dots.Put(&cols[groupWriters], enc.cols[cellDots:], &enc.bits, change, stamp)
+		w.dots.Put(&cols[groupWriters], w.cols[cellDots:], &w.bits, change, stamp)
 		if head&entryTagged != 0 {
-			enc.cols[cellTags].Varint(int64(r.Uvarint() - enc.dots.writers.guessTag(head, change, stamp)))
+			w.cols[cellTags].Varint(int64(r.Uvarint() - w.dots.writers.guessTag(head, change, stamp)))
 		}
 		if head&entryMarked != 0 {
-			extras := &enc.cols[cellExtras]
+			extras := &w.cols[cellExtras]
 			extras.Bytes = clock.AppendDots(extras.Bytes, clock.ReadDots(&r))
 		}
 		if isJSON(head) {
-			enc.values[group].Put(cols[groupValues:], &enc.bits, r.Text())
+			w.values[group].Put(cols[groupValues:], &w.bits, r.Text())
 		} else {
-			column.PutBinary(cols[groupValues:], &enc.bits, r.Text())
+			column.PutBinary(cols[groupValues:], &w.bits, r.Text())
 		}
 	}
 	return r.Err() == nil
 }
 
+// cellReader is the inverse of [cellWriter].
+type cellReader struct {
+	in     column.Readers
+	bits   column.BitReader
+	dots   primedDots
+	values [groups]column.ValueDecoder
+}
+
+// start reads the columns. The caller checks the range's hash; the checks here
+// only keep a wrong difference from taking more memory or time than a right one.
+func (r *cellReader) start(in *wire.Reader, p *primer, want Range, since uint64) {
+	r.in.Read(in, maxDeltaGrowth*want.CellBytes, nil)
+	r.bits = r.in.Bits(cellBits)
+	r.dots.start(p, since)
+	for i := range r.values {
+		r.values[i].Reset()
+	}
+}
+
+func (r *cellReader) group(n int) []wire.Reader {
+	return r.in.Cols[firstGroup+n*groupColumns:][:groupColumns]
+}
+
+func (r *cellReader) done() bool { return r.in.Done() && r.bits.Done() }
+
 // cellDecoder is the inverse of [cellEncoder]. It lays the new cells over the old
 // ones of each document, as a rewriter comes to it. A nil decoder has no new cells.
 type cellDecoder struct {
-	number   uint64
-	in       column.Readers
-	bits     column.BitReader
-	dots     primedDots
-	values   [groups]column.ValueDecoder
+	primer   *primer
+	since    uint64
+	common   cellReader
 	patterns patterns
+	// The tail's values, if they are apart, come either from their columns or from the node's own changes.
+	hasTail, guessing bool
+	tail              cellReader
+	guesses           guesses
 	// skip is how many documents come before the next that has new cells.
 	skip          int
 	ended, failed bool
 }
 
-// start reads the columns. The caller checks the range's hash; the checks here
-// only keep a wrong difference from taking more memory or time than a right one.
-func (dec *cellDecoder) start(in *wire.Reader, p *primer, want Range) {
-	dec.in.Read(in, maxDeltaGrowth*want.CellBytes, nil)
-	dec.bits = dec.in.Bits(cellBits)
-	dec.number, dec.failed = p.Number, false
-	dec.dots.start(p)
+// start must be followed by [cellDecoder.startTail].
+func (dec *cellDecoder) start(in *wire.Reader, p *primer, want Range, since uint64) {
+	dec.primer, dec.since, dec.failed = p, since, false
+	dec.common.start(in, p, want, since)
 	dec.patterns.reset()
-	for i := range dec.values {
-		dec.values[i].Reset()
-	}
 	dec.advance()
 }
 
 func (dec *cellDecoder) advance() {
-	skips := &dec.in.Cols[cellSkips]
+	skips := &dec.common.in.Cols[cellSkips]
 	if dec.skip, dec.ended = math.MaxInt, skips.Len() == 0 || dec.failed; !dec.ended {
 		dec.skip = readSize(skips)
 	}
@@ -265,13 +316,13 @@ func (dec *cellDecoder) passes(docs int) bool {
 
 // done reports whether the columns made sense, and have been used up.
 func (dec *cellDecoder) done() bool {
-	return !dec.failed && dec.ended && dec.in.Done() && dec.bits.Done()
+	return !dec.failed && dec.ended && dec.common.done() && (!dec.hasTail || dec.guessing || dec.tail.done())
 }
 
 // amend appends the next document's cells, the new in place of the old. It also
 // returns the greatest stamp of the new, and whether any [hidesMore].
-func (dec *cellDecoder) amend(b []byte, old string) (_ []byte, newest uint64, hides bool) {
-	docStart, stamp := len(b), dec.number
+func (dec *cellDecoder) amend(b []byte, old, key string) (_ []byte, newest uint64, hides bool) {
+	docStart, stamp := len(b), dec.primer.Number
 	b = append(b, 0, 0)
 	for _, f := range dec.pattern() {
 		earlier := old
@@ -288,15 +339,17 @@ func (dec *cellDecoder) amend(b []byte, old string) (_ []byte, newest uint64, hi
 		}
 		hides = hides || o == "" || readLabel(string(o)) != f.label
 
-		cols := dec.in.Cols[firstGroup+f.group*groupColumns:][:groupColumns]
-		stamp -= uint64(cols[groupStamps].Varint())
+		from, older := &dec.common, dec.common.group(f.group)[groupStamps].Varint()
+		if dec.hasTail && older == ofTail {
+			from, older = &dec.tail, 0
+		}
+		stamp -= uint64(older)
 		newest = max(newest, stamp)
 		start := len(b)
-		b = beginCell(b, f.label, stamp)
-		for more := true; more && len(b)-start <= maxCellBytes; {
-			head := cols[groupHeads].Byte()
-			b = dec.entry(b, head, f.group, cols, stamp)
-			more = head&entryNotLast != 0
+		if b = beginCell(b, f.label, stamp); from == &dec.tail && dec.guessing {
+			b = dec.guess(b, key, f.label)
+		} else {
+			b = from.entries(b, f.group, stamp)
 		}
 		if !endCell(b, start) {
 			dec.failed = true
@@ -315,29 +368,39 @@ func (dec *cellDecoder) amend(b []byte, old string) (_ []byte, newest uint64, hi
 
 // pattern reads the next document's.
 func (dec *cellDecoder) pattern() pattern {
-	if code := int(dec.in.Cols[cellPatterns].Byte()); code != 0 && code <= len(dec.patterns.known) {
+	if code := int(dec.common.in.Cols[cellPatterns].Byte()); code != 0 && code <= len(dec.patterns.known) {
 		return dec.patterns.known[code-1]
 	}
-	spelt := dec.in.Cols[cellExtras].Text()
+	spelt := dec.common.in.Cols[cellExtras].Text()
 	return dec.patterns.learn(spelt[:min(len(spelt), maxDocCellBytes)])
 }
 
-func (dec *cellDecoder) entry(b []byte, head byte, group int, cols []wire.Reader, stamp uint64) []byte {
-	change := dec.dots.Get(&cols[groupWriters], dec.in.Cols[cellDots:], &dec.bits, stamp)
+// entries appends those of one cell. It stops once they are too long for that.
+func (r *cellReader) entries(b []byte, group int, stamp uint64) []byte {
+	cols, limit := r.group(group), len(b)+maxCellBytes
+	for head := byte(entryNotLast); head&entryNotLast != 0 && len(b) <= limit; {
+		head = cols[groupHeads].Byte()
+		b = r.entry(b, head, group, cols, stamp)
+	}
+	return b
+}
+
+func (r *cellReader) entry(b []byte, head byte, group int, cols []wire.Reader, stamp uint64) []byte {
+	change := r.dots.Get(&cols[groupWriters], r.in.Cols[cellDots:], &r.bits, stamp)
 	b = appendChange(append(b, head), change.Writer, change.Seq, change.Time)
 	if head&entryTagged != 0 {
-		b = wire.AppendUvarint(b, dec.dots.writers.guessTag(head, change, stamp)+uint64(dec.in.Cols[cellTags].Varint()))
+		b = wire.AppendUvarint(b, r.dots.writers.guessTag(head, change, stamp)+uint64(r.in.Cols[cellTags].Varint()))
 	}
 	if head&entryMarked != 0 {
-		b = clock.AppendDots(b, clock.ReadDots(&dec.in.Cols[cellExtras]))
+		b = clock.AppendDots(b, clock.ReadDots(&r.in.Cols[cellExtras]))
 	}
 	// The value's length comes first, and nearly always takes one byte.
 	b = append(b, 0)
 	start := len(b)
 	if isJSON(head) {
-		b = dec.values[group].Append(b, cols[groupValues:], &dec.bits)
+		b = r.values[group].Append(b, cols[groupValues:], &r.bits)
 	} else {
-		b = column.AppendBinary(b, cols[groupValues:], &dec.bits)
+		b = column.AppendBinary(b, cols[groupValues:], &r.bits)
 	}
 	if size := len(b) - start; size >= 0x80 {
 		return wire.AppendString(b[:start-1], string(b[start:]))

@@ -140,7 +140,7 @@ func (enc *recordEncoder) start(r *reader, p *primer, rng int, since uint64) {
 		enc.cols[i].Bytes = enc.cols[i].Bytes[:0]
 	}
 	enc.bits.Reset()
-	enc.dots.start(p)
+	enc.dots.start(p, since)
 	enc.values.Reset()
 }
 

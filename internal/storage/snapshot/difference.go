@@ -8,12 +8,25 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
 
-// differenceVersion is a difference's first byte. No hash or file depends on it.
-const differenceVersion = 7
+// A difference starts with its version. No hash depends on that. Backups hold whole ranges, which all have the first.
+const (
+	firstVersion = 7
+	// rankedVersion names writers by rank, and keeps the values of the tail apart: see delta_tail.go.
+	rankedVersion = 8
+)
+
+// differenceVersion is for a difference since an epoch.
+func (m *Manifest) differenceVersion(since uint64) byte {
+	if since == 0 || m.Format.Before(epoch.Format11) {
+		return firstVersion
+	}
+	return rankedVersion
+}
 
 // Source is a snapshot that peers can fetch from, finished or not.
 type Source interface {
@@ -21,6 +34,8 @@ type Source interface {
 	// Difference returns, compressed, what someone who holds the ancestor numbered
 	// since needs in order to build a range. If since is 0 it is the whole range.
 	Difference(ctx context.Context, rng int, since uint64) ([]byte, error)
+	// TailPart returns what [WithoutTail] takes off the range's difference from the parent, for a third of the work.
+	TailPart(ctx context.Context, rng int) ([]byte, error)
 }
 
 // encoder is the memory for making one difference.
@@ -34,24 +49,44 @@ type encoder struct {
 // spareEncoders saves growing a hundred slices afresh for each of a thousand ranges.
 var spareEncoders = sync.Pool{New: func() any { return new(encoder) }}
 
-// difference is the range's new cells, and then its new records.
+// difference is the range's new cells, its new records, and then any values of the tail.
 func difference(r *reader, p *primer, rng int, blocks []block, since uint64) ([]byte, error) {
+	return encoding(r, p, rng, func(enc *encoder) ([]byte, error) {
+		if err := enc.cells.encode(r, p, blocks, since, false); err != nil {
+			return nil, err
+		}
+		out := enc.cells.common.appendTo(wire.AppendUvarint([]byte{p.differenceVersion(since)}, since))
+		if since == 0 {
+			return enc.encodeWhole(out, r, blocks)
+		}
+		out, err := enc.records.encode(out, r, p, rng, blocks, since)
+		if p.HasTailPart(since) {
+			out = enc.cells.tail.appendTo(out)
+		}
+		return out, err
+	})
+}
+
+func tailPart(r *reader, p *primer, rng int, blocks []block) ([]byte, error) {
+	return encoding(r, p, rng, func(enc *encoder) ([]byte, error) {
+		if !p.HasTailPart(p.Number - 1) {
+			return nil, nil
+		}
+		err := enc.cells.encode(r, p, blocks, p.Number-1, true)
+		return enc.cells.tail.appendTo(nil), err
+	})
+}
+
+// encoding lends an encoder for one range, and its buffers to the reader.
+func encoding(r *reader, p *primer, rng int, encode func(*encoder) ([]byte, error)) (out []byte, err error) {
 	enc := spareEncoders.Get().(*encoder)
 	r.takeBuffers(&enc.buffers)
-	defer func() {
-		if !enc.records.metBulk {
-			enc.buffers.takeBuffers(r)
-			spareEncoders.Put(enc)
-		}
-	}()
-	out, err := wire.AppendUvarint([]byte{differenceVersion}, since), r.pace.ctx.Err()
-	if err == nil {
-		out, err = enc.cells.encode(out, r, p, blocks, since)
+	if err = r.pace.ctx.Err(); err == nil {
+		out, err = encode(enc)
 	}
-	if err == nil && since == 0 {
-		out, err = enc.encodeWhole(out, r, blocks)
-	} else if err == nil {
-		out, err = enc.records.encode(out, r, p, rng, blocks, since)
+	if !enc.records.metBulk {
+		enc.buffers.takeBuffers(r)
+		spareEncoders.Put(enc)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read range %d of epoch %d: %w", rng, p.Number, err)
@@ -134,7 +169,7 @@ func (dec *recordDecoder) applyWhole(in *wire.Reader, want Range, w *rewriter) e
 			b.valueHashes.part = w.job.valueHashes.compress(valueHashes, column.Plain, nil)
 		}
 		w.docs += int(b.docs)
-		w.carryCells("", int(b.docs))
+		w.carryCells("", "", int(b.docs))
 		w.emit(b, column.StringOf(w.cells))
 		if err := w.pace.spend(b.hotBytes() + b.coldBytes()); err != nil {
 			return err

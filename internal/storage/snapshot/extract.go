@@ -5,9 +5,11 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -19,6 +21,27 @@ import (
 type Extract struct {
 	Of   epoch.Hash
 	Keys string // says which, to its owner
+	// Names is for format 11 on. The extract then has no introductions, and its cut and past cuts have only some writers.
+	Names map[clock.WriterID]string
+}
+
+// AppendNames adds some writers' to b.
+func AppendNames(b []byte, names map[clock.WriterID]string) []byte {
+	b = wire.AppendUvarint(b, uint64(len(names)))
+	for _, w := range slices.Sorted(maps.Keys(names)) {
+		b = wire.AppendString(wire.AppendUint64(b, uint64(w)), names[w])
+	}
+	return b
+}
+
+// ReadNames is the inverse of [AppendNames].
+func ReadNames(r *wire.Reader) map[clock.WriterID]string {
+	names := map[clock.WriterID]string{}
+	for range r.Count(9) {
+		w := clock.WriterID(r.Uint64())
+		names[w] = strings.Clone(r.Text())
+	}
+	return names
 }
 
 // extractMark starts the encoding of an extract's manifest. It is no format's number.
@@ -36,7 +59,7 @@ func readExtract(r *wire.Reader) *Extract {
 		return nil
 	}
 	r.Byte()
-	return &Extract{epoch.ReadHash(r), r.Text()}
+	return &Extract{Of: epoch.ReadHash(r), Keys: r.Text()}
 }
 
 // Epoch is [Snapshot.ID], but for an extract names the epoch that it is of.
@@ -56,7 +79,7 @@ func (s *Snapshot) Outline(keys string, has func(key string) bool) *Manifest {
 	return &Manifest{
 		Format: m.Format, Number: m.Number, Time: m.Time, Doubt: m.Doubt, Genesis: m.Genesis, Cut: m.Cut, Cuts: m.Cuts, Voters: m.Voters, Layout: m.Layout,
 		Oversized: slices.DeleteFunc(slices.Clone(m.Oversized), func(key string) bool { return !has(key) }),
-		Extract:   &Extract{s.id.Hash, keys},
+		Extract:   &Extract{Of: s.id.Hash, Keys: keys},
 	}
 }
 
@@ -69,7 +92,7 @@ func (s *Shelf) BuildExtract(ctx context.Context, outline *Manifest, docs iter.S
 	// An extract lasts for one epoch, so it learns no phrases and is compressed in haste. See journal 326.
 	f.layout.SampleBytes, f.coldMethod = 0, column.Fast
 	var before, after crdt.State
-	outlook, previous := outline.Outlook(), ""
+	outlook, previous := crdt.Committed(outline.Cut).In(outline.Format, outline.Cuts), ""
 	for doc, err := range docs {
 		if err = f.errOr(err); err != nil {
 			return nil, err
@@ -91,7 +114,7 @@ func (s *Shelf) BuildExtract(ctx context.Context, outline *Manifest, docs iter.S
 		return nil, f.err
 	}
 	f.oversized = outline.Oversized
-	return f.conclude(nothing, gather(f.out))
+	return f.conclude(nothing, f.gathered.finish(f.out))
 }
 
 // Walker reads documents in key order, with their stamps. Unlike a [Cursor] it reads ahead, and
@@ -184,4 +207,9 @@ func (w *Walker) AppendContent(b []byte) []byte {
 	}
 	hash := sha256.Sum256(w.values)
 	return append(b, hash[:]...)
+}
+
+// BlocksBetween counts those that end from one key up to another, as a measure of the documents there. It does no I/O.
+func (s *Snapshot) BlocksBetween(from, to string) int {
+	return max(findBlock(s.blocks, to)-findBlock(s.blocks, from), 0)
 }

@@ -17,10 +17,11 @@ type folder struct {
 	writers       *writerList
 	at            crdt.Folding
 	lapses        Lapses
-	gap           bool // a key has vanished since the last document written
+	sealing       []crdt.CutsBlock // those that it has yet to write
+	misread       func() error     // see [Snapshot.Misreads]
+	gap           bool             // a key has vanished since the last document written
 	old, new      document
-	gathered      [][]block // those that came before out
-	sample        []byte    // see learnAsItGoes
+	sample        []byte // see learnAsItGoes
 	// Scratch space: allocating these for each document would keep the collector busy.
 	merger         crdt.Folder
 	edits          []cellEdit
@@ -69,6 +70,7 @@ func (f *folder) merge(change crdt.Doc) error {
 		old.entries, old.ages = nil, nil
 	}
 	load := func(pointer uint32) (string, error) { return f.value(old.longValue(pointer)) }
+	f.at.Key = key
 	folded, err := f.merger.Fold(entries, change, &f.at, load)
 	if err == nil {
 		err = f.keepLapsed(key, load)

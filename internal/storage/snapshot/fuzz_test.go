@@ -92,7 +92,7 @@ func FuzzDifference(f *testing.F) {
 // uncompressed spells a delta's columns out, so that mutations reach their content.
 func uncompressed(delta []byte, phrases *column.Phrases) []byte {
 	out, in := delta[:2:2], wire.NewReader(string(delta[2:]))
-	for range 2 { // the cells, and the records
+	for in.Len() > 0 { // the cells, the records, and any values of the tail
 		var read column.Readers
 		read.Read(in, maxSize, phrases)
 		cols := make([]column.Writer, len(read.Cols))

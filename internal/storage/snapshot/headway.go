@@ -3,7 +3,6 @@ package snapshot
 import (
 	"context"
 	"iter"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +16,11 @@ type Headway struct {
 	Sleep func(time.Duration)
 
 	passed, blocks atomic.Int64 // of the parent's
-	held           atomic.Bool
-	asked, offered atomic.Bool
+	// txns and changes are what the fold is expected to have. Of the first, resumed need not be judged again.
+	txns, resumed, changes atomic.Int64
+	judged, claims         atomic.Int64 // its replay's work, and the changes of claims that it has passed
+	held                   atomic.Bool
+	asked, offered         atomic.Bool
 }
 
 const (
@@ -26,8 +28,52 @@ const (
 	docsPerLook, heldLookEvery = 64, 50 * time.Millisecond
 )
 
-// Share is how much of the parent the fold has passed, from 0 to 1.
-func (h *Headway) Share() float64 { return float64(h.passed.Load()) / float64(max(h.blocks.Load(), 1)) }
+// Expect says about how many changes the fold has, how many transactions those make, and how many of these its [Start] has judged. It may be called on nil.
+func (h *Headway) Expect(changes, txns, resumed int) {
+	if h != nil {
+		h.changes.Store(int64(changes))
+		h.txns.Store(int64(txns))
+		h.resumed.Store(int64(resumed))
+	}
+}
+
+// To judge a transaction takes about as long as to fold so many changes.
+const changesPerTxn = 4
+
+// Share is how much of its work the fold has done, from 0 to 1. It first judges. It then goes by how much of the
+// parent it has passed, or of the changes if claims show that to be more: they may all lie among a few of the parent's keys.
+func (h *Headway) Share() float64 {
+	shareOf := func(done, all int64) float64 { return float64(min(done, all)) / float64(max(all, 1)) }
+	toJudge := max(0, h.txns.Load()-h.resumed.Load())
+	judging := shareOf(changesPerTxn*toJudge, changesPerTxn*toJudge+h.changes.Load())
+	if h.blocks.Load() == 0 {
+		return judging * shareOf(h.judged.Load(), crdt.WorkPerTxn*toJudge)
+	}
+	const claimsOfAll = 0.9 // the rest is their records, and the parent's other blocks
+	return judging + (1-judging)*max(shareOf(h.passed.Load(), h.blocks.Load()), claimsOfAll*shareOf(h.claims.Load(), h.changes.Load()))
+}
+
+// heedJudge is for while the fold judges. It may be called on nil.
+func (h *Headway) heedJudge(ctx context.Context, work int) error {
+	if h != nil {
+		h.judged.Store(int64(work))
+		h.wait(ctx)
+	}
+	return ctx.Err()
+}
+
+// judgeAfresh may be called on nil.
+func (h *Headway) judgeAfresh() {
+	if h != nil {
+		h.resumed.Store(0)
+	}
+}
+
+func (h *Headway) wait(ctx context.Context) {
+	for h.Sleep != nil && h.held.Load() && ctx.Err() == nil {
+		h.Sleep(heldLookEvery)
+	}
+}
 
 // Hold stops the fold where it is, or lets it go on.
 func (h *Headway) Hold(held bool) { h.held.Store(held) }
@@ -44,11 +90,15 @@ func (f *folder) watched(ctx context.Context, changes iter.Seq2[crdt.Doc, error]
 		return changes
 	}
 	return func(yield func(crdt.Doc, error) bool) {
-		blocks, count := f.blocks, 0
+		blocks, count, claims := f.blocks, 0, int64(0)
 		h.blocks.Store(int64(len(blocks)) + 1)
 		for change, err := range changes {
+			for i := 0; i < len(change.Entries) && change.Entries[i].Kind == crdt.Claim; i++ {
+				claims++
+			}
 			if count++; err == nil && count%docsPerLook == 0 {
 				h.passed.Store(int64(findBlock(blocks, change.Key)))
+				h.claims.Store(claims)
 				err = f.heed(ctx, h)
 			}
 			if !yield(change, err) {
@@ -66,9 +116,7 @@ func (f *folder) heed(ctx context.Context, h *Headway) error {
 		}
 		h.offered.Store(true)
 	}
-	for h.Sleep != nil && h.held.Load() && ctx.Err() == nil {
-		h.Sleep(heldLookEvery)
-	}
+	h.wait(ctx)
 	return nil
 }
 
@@ -82,7 +130,7 @@ func (f *folder) offerFinished() error {
 			return err
 		}
 	}
-	finished, _ := f.layout.group(gather(append(slices.Clip(f.gathered), f.out)...))
+	finished, _ := f.layout.group(f.gathered.copyWith(f.out))
 	f.job.offer(new(*f.child), f.dictionaries, finished)
 	return nil
 }

@@ -103,7 +103,8 @@ func (j *Join) step(ctx context.Context) (*Manifest, error) {
 		if !m.Descends(j.parent.id) || !m.Cut.Includes(j.plan.Cut) || !j.plan.Cut.Includes(m.Cut) {
 			return nil, errMisfit
 		}
-		m.Phrases, m.Cuts = j.parent.manifest.Phrases, j.parent.manifest.Cuts.Then(m.Cut, m.Eras)
+		m.Phrases = j.parent.manifest.Phrases
+		m.Cuts, _ = m.cutsOf(j.parent.manifest.Cuts.Then(m.Cut, m.Eras))
 		sum.describe(m, j.parent.manifest, list)
 		for _, r := range ranges {
 			m.Docs, m.Ranges = m.Docs+uint64(r.Docs), append(m.Ranges, r.Range)

@@ -19,17 +19,18 @@ const maxUnfinished = 3
 // It leaves alone whatever is open or held, whatever keep says: a later call gets it.
 // So a snapshot that has just been made cannot be lost to a stale predicate.
 // With nothing to delete it does no I/O, and may be called often.
-func (s *Shelf) Keep(keep func(epoch.ID) bool) error { return s.keep(keep, maxUnfinished) }
+func (s *Shelf) Keep(keep func(epoch.ID) bool) error { return s.keep(keep, 0, maxUnfinished) }
 
-// MakeRoom is [Shelf.Keep] for a disk that is full. Of the unfinished builds it spares only the newest epoch's, and any that is running.
-// That one holds on to the others' packs until it is closed, so MakeRoom reports whether it has dropped anything.
-func (s *Shelf) MakeRoom(keep func(epoch.ID) bool) (dropped bool, err error) {
+// MakeRoom is [Shelf.Keep] for a disk that is full. Of the unfinished builds it spares only any that is running, and the
+// newest epoch's unless that is older than the one being fetched. A running one holds on to the others' packs until it is
+// closed, so MakeRoom reports whether it has dropped anything.
+func (s *Shelf) MakeRoom(keep func(epoch.ID) bool, fetched uint64) (dropped bool, err error) {
 	before := len(s.sortedListings())
-	err = s.keep(keep, 1)
+	err = s.keep(keep, fetched, 1)
 	return len(s.sortedListings()) < before, err
 }
 
-func (s *Shelf) keep(keep func(epoch.ID) bool, mostUnfinished int) error {
+func (s *Shelf) keep(keep func(epoch.ID) bool, oldestUnfinished uint64, mostUnfinished int) error {
 	s.replays.Tidy() // the scratch files of the epoch before may still be open
 	refused := map[epoch.ID]bool{}
 	for _, id := range s.Held() {
@@ -37,7 +38,7 @@ func (s *Shelf) keep(keep func(epoch.ID) bool, mostUnfinished int) error {
 	}
 	s.disk.Lock()
 	defer s.disk.Unlock()
-	if err := s.deleteListings(s.unlist(refused, mostUnfinished)); err != nil {
+	if err := s.deleteListings(s.unlist(refused, oldestUnfinished, mostUnfinished)); err != nil {
 		return fmt.Errorf("delete old snapshots: %w", err)
 	}
 	if err := s.deletePacks(); err != nil {
@@ -47,7 +48,7 @@ func (s *Shelf) keep(keep func(epoch.ID) bool, mostUnfinished int) error {
 }
 
 // unlist moves the files that should go to s.doubtful, and returns all of those.
-func (s *Shelf) unlist(refused map[epoch.ID]bool, mostUnfinished int) []*listing {
+func (s *Shelf) unlist(refused map[epoch.ID]bool, oldestUnfinished uint64, mostUnfinished int) []*listing {
 	listings := s.sortedListings()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -64,7 +65,7 @@ func (s *Shelf) unlist(refused map[epoch.ID]bool, mostUnfinished int) []*listing
 			stays = !refused[l.id] || l.snapshot.isOpen() || slices.Contains(s.holds, l.id) ||
 				slices.ContainsFunc(s.replaced, func(old *Snapshot) bool { return old.id == l.id && old.isOpen() })
 		} else {
-			if l.id.Number > newestKept && len(unfinished) < mostUnfinished {
+			if l.id.Number > newestKept && l.id.Number >= oldestUnfinished && len(unfinished) < mostUnfinished {
 				unfinished[l.id] = true
 			}
 			stays = unfinished[l.id] || slices.ContainsFunc(s.jobs, func(j *job) bool { return j.progress == l })

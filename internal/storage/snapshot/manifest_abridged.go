@@ -12,16 +12,21 @@ import (
 )
 
 // Held says how much of a later manifest an earlier one has: a count of past cuts, above 32 bits that count phrases.
+// The top bit is the lowest of the number of times that cuts have been sealed.
 type Held uint64
 
 // Held is what a holder of this manifest need not be sent.
-func (m *Manifest) Held() Held { return Held(m.Cuts.Len())<<32 | Held(len(m.Phrases)) }
+func (m *Manifest) Held() Held {
+	return Held(m.sealings())<<63 | Held(m.Cuts.Len())<<32 | Held(len(m.Phrases))
+}
+
+func (m *Manifest) sealings() int { return m.Cuts.Sealed() / max(m.Layout.BlockDocs, 1) }
 
 func (h Held) phrases() int { return int(h & math.MaxInt32) }
 func (h Held) cuts() int    { return int(h >> 32 & math.MaxInt32) }
 
 // Abridge is [Manifest.Encode] for a reader that has an earlier epoch's. The phrases are most of a small swarm's
-// manifest, and seldom change. The past cuts are most of an old swarm's, and never do.
+// manifest, and seldom change. The past cuts are much of a large swarm's, and change only when some are sealed.
 // If any phrases have gone, a zero and a list of those come first.
 func (m *Manifest) Abridge(held Held) (b []byte) {
 	known := m.Phrases[:min(held.phrases(), len(m.Phrases))]
@@ -34,7 +39,11 @@ func (m *Manifest) Abridge(held Held) (b []byte) {
 	}
 	b = append(b, leaveOut(m.Encode(), encodePhrases(known))...)
 	if held.cuts() > 0 {
-		b = leaveOut(b, column.BytesOf(m.Cuts.Encoded(held.cuts())))
+		shared := m.unsealed(held.cuts())
+		if isNear := m.Cuts.Len()-held.cuts() < m.Layout.BlockDocs; m.Cuts.Sealed() > 0 && (!isNear || held>>63 != m.Held()>>63) {
+			shared = "" // more have been sealed since
+		}
+		b = leaveOut(b, column.BytesOf(shared))
 	}
 	return b
 }
@@ -43,7 +52,11 @@ func (m *Manifest) Abridge(held Held) (b []byte) {
 // Whether that one had the same phrases and cuts is for [DecodeManifest] to find.
 func (m *Manifest) Complete(abridged []byte) []byte {
 	if cuts := m.Cuts.Len(); cuts > 0 {
-		abridged = putBack(wire.NewReader(column.StringOf(abridged)), column.BytesOf(m.Cuts.Encoded(cuts)))
+		shared, r := m.unsealed(cuts), wire.NewReader(column.StringOf(abridged))
+		if readSize(r) == r.Len() { // no manifest ends with its cuts, so none were left out
+			shared = ""
+		}
+		abridged = putBack(wire.NewReader(column.StringOf(abridged)), column.BytesOf(shared))
 	}
 	r, known := wire.NewReader(column.StringOf(abridged)), slices.Clone(m.Phrases)
 	if bytes.HasPrefix(abridged, []byte{0}) {

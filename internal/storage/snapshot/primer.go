@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -14,8 +16,16 @@ import (
 type primer struct {
 	*Manifest
 	phrases *column.Phrases // nil if the manifest has none
-	// writers is put off until there is a difference to make or apply.
-	writers func() *primedWriters
+	// These are put off until there is a difference to make or apply. They differ only in their ranks.
+	writers, rankedWriters func() *primedWriters
+}
+
+// writersFor is for a difference since an epoch.
+func (p *primer) writersFor(since uint64) *primedWriters {
+	if p.differenceVersion(since) == firstVersion {
+		return p.writers()
+	}
+	return p.rankedWriters()
 }
 
 type primedWriters struct {
@@ -23,6 +33,9 @@ type primedWriters struct {
 	cuts      []clock.Seq // by position
 	eras      []uint64    // likewise. Format 8 goes by none
 	recent    column.Recent
+	ranked    []uint32
+	// tailAfter has, by position, the change after which a writer's are all in the [Manifest.Tail].
+	tailAfter []clock.Seq
 }
 
 // guessTag is the likely tag of an entry with this head. A running total that a fold has left open began at its
@@ -43,20 +56,42 @@ func (w *primedWriters) sendsAsTotal(head byte) bool {
 }
 
 func newPrimer(m *Manifest) *primer {
-	return &primer{Manifest: m, phrases: column.NewPhrases(m.Phrases), writers: sync.OnceValue(func() *primedWriters {
-		w := &primedWriters{positions: newWriterList(m.Writers).positions, cuts: []clock.Seq{0}, eras: []uint64{0}}
-		for _, id := range m.Writers {
-			w.cuts, w.eras = append(w.cuts, m.Cut[id]), append(w.eras, m.Eras[id])
+	p := &primer{Manifest: m, phrases: column.NewPhrases(m.Phrases), writers: sync.OnceValue(func() *primedWriters { return primeWriters(m) })}
+	p.rankedWriters = sync.OnceValue(func() *primedWriters { return p.writers().rank(m) })
+	return p
+}
+
+func primeWriters(m *Manifest) *primedWriters {
+	w := &primedWriters{positions: newWriterList(m.Writers).positions, cuts: []clock.Seq{0}, eras: []uint64{0}, ranked: []uint32{0}}
+	for i, id := range m.Writers {
+		w.cuts, w.eras, w.ranked = append(w.cuts, m.Cut[id]), append(w.eras, m.Eras[id]), append(w.ranked, uint32(i+1))
+	}
+	if m.Format == epoch.Format8 {
+		w.eras = nil
+	}
+	w.recent.Number = m.Number
+	for age := range min(m.Cuts.Len(), column.RecentCuts) {
+		w.recent.Cuts = append(w.recent.Cuts, cutBefore(m, age))
+	}
+	return w
+}
+
+// rank returns a copy that has the writers in order of the last epoch that they wrote in, and those of the tail apart.
+// In the manifest's list, those at work lie among all that the swarm has ever had.
+func (w primedWriters) rank(m *Manifest) *primedWriters {
+	tail, order := m.Tail(), make([]int, len(w.cuts))
+	w.tailAfter = slices.Clone(w.cuts)
+	for i, id := range m.Writers {
+		at, age := i+1, 1
+		for age < len(w.recent.Cuts) && w.recent.Cuts[age][at] == w.cuts[at] {
+			age++
 		}
-		if m.Format == epoch.Format8 {
-			w.eras = nil
+		if order[at] = 2 * age; tail[id] > 0 && age < len(w.recent.Cuts) {
+			order[at], w.tailAfter[at] = order[at]+1, w.recent.Cuts[1][at]
 		}
-		w.recent.Number = m.Number
-		for age := range min(m.Cuts.Len(), column.RecentCuts) {
-			w.recent.Cuts = append(w.recent.Cuts, cutBefore(m, age))
-		}
-		return w
-	})}
+	}
+	w.ranked = slices.SortedStableFunc(slices.Values(w.ranked), func(a, b uint32) int { return cmp.Compare(order[a], order[b]) })
+	return &w
 }
 
 // cutBefore is the cut of some epochs before m's, by position. For a frozen writer it may be more.
@@ -75,9 +110,9 @@ type primedDots struct {
 }
 
 // start forgets the last range, which may have been another epoch's.
-func (d *primedDots) start(p *primer) {
-	if w := p.writers(); w != d.writers {
-		d.Dots, d.writers = column.NewDots(w.cuts, w.recent), w
+func (d *primedDots) start(p *primer, since uint64) {
+	if w := p.writersFor(since); w != d.writers {
+		d.Dots, d.writers = column.NewDots(w.cuts, w.ranked, w.recent), w
 	}
 	d.Reset()
 }

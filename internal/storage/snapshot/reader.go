@@ -170,7 +170,15 @@ func (r *reader) recordsOf(blocks []block) (string, error) {
 	return text, err
 }
 
-// cellsOf does the same for its cells, which may be none.
+// recordsOnce is recordsOf for a block that may have been read last.
+func (r *reader) recordsOnce(blocks []block) (string, error) {
+	if r.hotRead.part == blocks[0].hot.part {
+		return r.hotRead.text, nil
+	}
+	return r.recordsOf(blocks)
+}
+
+// cellsOf is recordsOf for its cells, which may be none.
 func (r *reader) cellsOf(blocks []block) (string, error) {
 	if blocks[0].cells.rawBytes == 0 {
 		return "", nil

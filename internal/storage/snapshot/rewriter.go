@@ -49,6 +49,8 @@ type rewriter struct {
 	scratch, newPatch   []byte
 
 	hotCopies, cellCopies, hashCopies copies
+	// gathered, unless it is nil, has the blocks that came before out.
+	gathered *gathering
 }
 
 // restart forgets all that was written, and turns to other old blocks.
@@ -86,17 +88,21 @@ func (w *rewriter) shareBlock(b *block) bool {
 	}
 	w.docs += int(b.docs)
 	if !w.converting() && w.newCells.passes(int(b.docs)) {
-		w.out = append(w.out, *b)
+		w.push(*b)
 		w.skipBlocks(1)
 		return true
 	}
 	rest := w.blocks
+	var records string
 	cells, err := w.cellsOf(rest)
+	if err == nil && w.newCells.needsKeys() {
+		records, err = w.recordsOnce(rest)
+	}
 	if err != nil {
 		return w.fail(err)
 	}
 	if w.skipBlocks(1); w.newCells != nil {
-		w.carryCells(cells, int(b.docs))
+		w.carryCells(cells, records, int(b.docs))
 		cells = column.StringOf(w.cells)
 	}
 	w.emitShared(rest, cells)
@@ -136,15 +142,16 @@ func (w *rewriter) copyUntil(docs int) {
 			w.hashesAhead.fill(w.shelf, w.blocks, func(b *block) *part { return &b.valueHashes.part })
 		}
 		if w.currentCells(); w.err == nil {
-			w.carryCells(w.cellsLeft, 1)
+			w.carryCells(w.cellsLeft, w.rec.raw, 1)
 			w.copyRecord()
 		}
 	}
 }
 
 // carryCells gives the next few documents their new cells, over their old ones. Those start
-// what is left of the part that was read last, or there are none.
-func (w *rewriter) carryCells(old string, docs int) {
+// what is left of the part that was read last, or there are none. Records has theirs, if the decoder needs their keys.
+func (w *rewriter) carryCells(old, records string, docs int) {
+	keys := bodyReader{body: records}
 	for dec := w.newCells; ; docs-- {
 		same, rest := dec.pass(docs), old
 		if old == "" {
@@ -164,7 +171,7 @@ func (w *rewriter) carryCells(old string, docs int) {
 		var stamp uint64
 		var hides bool
 		cells, old = splitDoc(rest)
-		w.cells, stamp, hides = dec.amend(w.cells, cells)
+		w.cells, stamp, hides = dec.amend(w.cells, cells, keys.keyAfter(same))
 		w.newCellStamp, w.mayHide = max(w.newCellStamp, stamp), w.mayHide || hides
 	}
 }
@@ -243,7 +250,7 @@ func (w *rewriter) put(d *document) {
 	start := len(w.hot)
 	w.hot = wire.AppendString(rec.appendHead(w.hot), w.scratch)
 	w.scratch = emptied(w.scratch)
-	w.carryCells("", 1)
+	w.carryCells("", "", 1)
 	switch {
 	case rec.long.size == 0:
 	case sameLong:
@@ -308,13 +315,12 @@ func (w *rewriter) endBlock() {
 func (w *rewriter) emitShared(old []block, cells string) {
 	b := old[0]
 	if w.blanking && cells != "" && (w.mayHide || w.converting()) {
-		if w.hotRead.part != b.hot.part {
-			if _, err := w.recordsOf(old); err != nil {
-				w.fail(err)
-				return
-			}
+		records, err := w.recordsOnce(old)
+		if err != nil {
+			w.fail(err)
+			return
 		}
-		w.blankRoom = append(emptied(w.blankRoom), w.hotRead.text...)
+		w.blankRoom = append(emptied(w.blankRoom), records...)
 		if w.blanker.blank(w.blankRoom, cells, w.list.paths) {
 			b.hotHash, b.unblanked = sha256.Sum256(w.blankRoom), true
 		}
@@ -328,7 +334,7 @@ func (w *rewriter) emit(b block, cells string) {
 		w.fail(err)
 		return
 	}
-	w.out = append(w.out, b)
+	w.push(b)
 	w.startBlock()
 }
 
@@ -359,4 +365,14 @@ func (w *rewriter) store(to *packWriter, raw []byte, how column.Method) (part, e
 		return p, err
 	}
 	return p, w.pace.spend(len(raw))
+}
+
+// gatherEvery is how many new blocks a fold lets the collector see.
+const gatherEvery = 1024
+
+func (w *rewriter) push(b block) {
+	if w.out = append(w.out, b); w.gathered != nil && len(w.out) >= gatherEvery {
+		w.gathered.add(w.out)
+		w.out = w.out[:0]
+	}
 }

@@ -46,16 +46,20 @@ func (s *Shelf) retain(id epoch.ID) (*listing, *Snapshot) {
 }
 
 func (s *Shelf) load(l *listing) (*Snapshot, error) {
-	c, err := s.readIndex(context.Background(), l)
-	if err != nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		l.damaged = errors.Is(err, vfs.ErrDamaged)
-		return nil, err
+	c, blocks, isSound := s.streamBlocks(l)
+	if !isSound {
+		var err error
+		if c, err = s.readIndex(context.Background(), l); err != nil {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			l.damaged = errors.Is(err, vfs.ErrDamaged)
+			return nil, err
+		}
+		blocks, _ = c.span(0, len(c.manifest.Ranges)-1)
+		blocks, isSound = gather(blocks), !c.worn()
 	}
-	blocks, _ := c.span(0, len(c.manifest.Ranges)-1)
-	snap := newSnapshot(s, l.id, c.manifest, gather(blocks), c.former)
-	snap.damaged.Store(c.worn())
+	snap := newSnapshot(s, l.id, c.manifest, blocks, c.former)
+	snap.damaged.Store(!isSound)
 	// A lost pack calls for repair, but the other packs can serve meanwhile.
 	for i := range blocks {
 		for p := range blocks[i].places {
@@ -77,6 +81,8 @@ func (s *Shelf) verifyIndex(ctx context.Context, snap *Snapshot) error {
 	l := s.listing(indexName(snap.id))
 	if l == nil {
 		return fs.ErrNotExist
+	} else if _, isSound := s.streamIndex(ctx, l, indexCopies, func([]block) {}); isSound {
+		return nil
 	}
 	c, err := s.readIndex(ctx, l)
 	if err == nil && c.worn() {
@@ -143,6 +149,9 @@ func (s *Shelf) readFrames(ctx context.Context, l *listing, names ...string) (c 
 
 // readPacks makes sure that l.packs is known. The caller holds s.disk.
 func (s *Shelf) readPacks(l *listing) (err error) {
+	if l.packs == nil {
+		s.streamIndex(context.Background(), l, 1, func([]block) {})
+	}
 	if l.packs == nil {
 		_, err = s.readCatalog(context.Background(), l)
 	}

@@ -57,6 +57,17 @@ func (r *bodyReader) record() (body stretch) {
 	return r.text()
 }
 
+// keyAfter passes over so many records and one more, and returns the last one's key.
+func (r *bodyReader) keyAfter(records int) string {
+	for ; records > 0 && r.at < len(r.body); records-- {
+		r.record()
+	}
+	key := r.text()
+	r.skip(2)
+	r.text()
+	return r.body[key.start:key.end]
+}
+
 // read follows [document.decode]. Of a body that is malformed it gives nonsense that lies within it.
 func (s *slots) read(body string) { s.readSome(body, nil) }
 

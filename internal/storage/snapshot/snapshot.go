@@ -24,6 +24,11 @@ type Snapshot struct {
 	damaged  atomic.Bool
 	keys     atomic.Pointer[keyTable]
 
+	// See cuts.go.
+	cuts     *crdt.Cuts
+	misreads atomic.Uint64
+	misread  atomic.Pointer[error]
+
 	dictionaries dictionaries
 	// purgedUntil is the shelf's age up to which the turns of its packs have been taken: see purge.go.
 	purgedUntil atomic.Int64
@@ -32,7 +37,7 @@ type Snapshot struct {
 // newSnapshot returns a snapshot that is open once. Its blocks must come from [gather].
 func newSnapshot(shelf *Shelf, id epoch.ID, m *Manifest, blocks []block, former map[serial]*column.Phrases) *Snapshot {
 	s := &Snapshot{shelf: shelf, id: id, manifest: m, primer: newPrimer(m), blocks: blocks, starts: []int{0}, packs: packsOf(blocks)}
-	s.dictionaries = dictionaries{s.primer.phrases, former}
+	s.dictionaries, s.cuts = dictionaries{s.primer.phrases, former}, m.Cuts.In(s.sealedCuts)
 	for _, r := range m.Ranges {
 		s.starts = append(s.starts, findBlock(blocks, r.Last)+1)
 	}
@@ -120,4 +125,12 @@ func (s *Snapshot) Difference(ctx context.Context, rng int, since uint64) ([]byt
 		return nil, fmt.Errorf("epoch %s has no range %d", s.id, rng)
 	}
 	return difference(s.bulkReader(ctx), s.primer, rng, s.rangeBlocks(rng), since)
+}
+
+// TailPart implements [Source].
+func (s *Snapshot) TailPart(ctx context.Context, rng int) ([]byte, error) {
+	if !s.Has(rng) {
+		return nil, fmt.Errorf("epoch %s has no range %d", s.id, rng)
+	}
+	return tailPart(s.bulkReader(ctx), s.primer, rng, s.rangeBlocks(rng))
 }

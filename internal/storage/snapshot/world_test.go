@@ -191,8 +191,12 @@ func sameEntries(a, b []crdt.Entry) bool {
 func (s step) expect(t testing.TB, snap *Snapshot) {
 	t.Helper()
 	check(t, snap.Verify(t.Context()))
-	if int(snap.Manifest().Docs) != len(s.want) {
-		t.Fatalf("epoch %s has %d documents, want %d", snap.ID(), snap.Manifest().Docs, len(s.want))
+	docs := len(s.want)
+	for range snap.sealedCuts(crdt.CutsPrefix, crdt.CutsPrefix) {
+		docs++
+	}
+	if int(snap.Manifest().Docs) != docs {
+		t.Fatalf("epoch %s has %d documents, want %d", snap.ID(), snap.Manifest().Docs, docs)
 	}
 	for key, want := range s.want {
 		if got, err := snap.Get(key); err != nil || !sameEntries(got, want) {

@@ -19,19 +19,20 @@ const maxBundleBytes = 256 << 20
 // Slices holds those that other depots have handed in. A fold takes a writer's changes from there, if it can, and not from the overlay.
 func (s *Store) Slices() *bundle.Inbox { return s.slices }
 
-// Weigh describes the changes that follow each of some dots.
-func (s *Store) Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, error) {
-	runs, err := s.allRuns(ctx, after)
-	return bundle.Weigh(runs), err
+// Weigh describes the changes that follow each of some dots, and returns them.
+func (s *Store) Weigh(ctx context.Context, after []clock.Dot) (bundle.Offer, []crdt.Span, error) {
+	runs, err := s.allRuns(ctx, after, nil)
+	return bundle.Weigh(runs), runs, err
 }
 
 // Seal makes a bundle of the changes that follow each of some dots. It first closes this
 // writer's running totals, so that the fold can add them up. The store may be on any earlier epoch than the fold's.
-func (s *Store) Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards) (bundle.Bundle, error) {
+// It may be given what [Store.Weigh] has read, and reads only what that lacks.
+func (s *Store) Seal(ctx context.Context, after []clock.Dot, shards bundle.Shards, read ...crdt.Span) (bundle.Bundle, error) {
 	s.ClockToSend()
 	defer s.ClockToSend() // so that no sift takes back a claim that the bundle has
 	_ = s.CloseTotals()   // a disk that takes no writes has all the more need to hand its changes in
-	runs, err := s.allRuns(ctx, after)
+	runs, err := s.allRuns(ctx, after, read)
 	if err != nil {
 		return bundle.Bundle{}, err
 	}
@@ -39,14 +40,25 @@ func (s *Store) Seal(ctx context.Context, after []clock.Dot, shards bundle.Shard
 }
 
 // allRuns is [Store.Runs], as often as it takes to reach the clock of one moment.
-func (s *Store) allRuns(ctx context.Context, after []clock.Dot) (all []crdt.Span, err error) {
+func (s *Store) allRuns(ctx context.Context, after []clock.Dot, read []crdt.Span) (all []crdt.Span, err error) {
 	v := s.overlay.View()
 	defer v.Close()
 	bytes := 0
 	after = slices.Clone(after)
-	for i, from := range after {
+	take := func(run crdt.Span) {
+		after[slices.IndexFunc(after, func(d clock.Dot) bool { return d.Writer == run.Writer })] = run.Last()
+		all, bytes = append(all, run), bytes+len(run.Rows)
+	}
+	for _, run := range read {
+		// A sift may have taken back some of those rows since, or damage have taken them.
+		follows := slices.Contains(after, clock.Dot{Writer: run.Writer, Seq: run.From})
+		if follows && !v.HasSifts(run.Writer) && run.To <= v.Seq(run.Writer) && !s.superblock().Losses.GaveUp(run) {
+			take(run)
+		}
+	}
+	for _, from := range after {
 		if run := s.loggedRun(ctx, v, from); run.To > run.From {
-			all, after[i], bytes = append(all, run), run.Last(), bytes+len(run.Rows)
+			take(run)
 		}
 	}
 	for bytes <= maxBundleBytes {
@@ -58,10 +70,8 @@ func (s *Store) allRuns(ctx context.Context, after []clock.Dot) (all []crdt.Span
 			return all, nil
 		}
 		for _, run := range runs {
-			after[slices.IndexFunc(after, func(d clock.Dot) bool { return d.Writer == run.Writer })] = run.Last()
-			bytes += len(run.Rows)
+			take(run)
 		}
-		all = append(all, runs...)
 	}
 	return nil, fmt.Errorf("the backlog has over %d MiB of rows", maxBundleBytes>>20)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/bundle"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -64,8 +65,8 @@ func (d *depot) sendRuns(to ...*depot) {
 	}
 }
 
-func (d *depot) seal(after clock.Seq, shards bundle.Shards) bundle.Bundle {
-	b, err := d.Seal(d.t.Context(), []clock.Dot{{Writer: d.Writer(), Seq: after}}, shards)
+func (d *depot) seal(after clock.Seq, shards bundle.Shards, read ...crdt.Span) bundle.Bundle {
+	b, err := d.Seal(d.t.Context(), []clock.Dot{{Writer: d.Writer(), Seq: after}}, shards, read...)
 	noError(d.t, err)
 	return b
 }
@@ -112,18 +113,20 @@ func TestBundlesFoldToTheSameEpochAsRuns(t *testing.T) {
 		writer.sendRuns(append([]*depot{byRuns}, folders...)...)
 
 		var offers []bundle.Offer
+		read := map[*depot][]crdt.Span{} // which is of use only to a bundle that starts where it does
 		for _, d := range returners {
 			d.writeAtRandom(random, 40)
-			offer, err := d.Weigh(t.Context(), []clock.Dot{{Writer: d.Writer()}})
+			offer, runs, err := d.Weigh(t.Context(), []clock.Dot{{Writer: d.Writer()}})
 			noError(t, err)
-			offers = append(offers, offer)
+			offers, read[d] = append(offers, offer), runs
+			d.writeAtRandom(random, 5)
 		}
 		shards := bundle.Divide(offers, m, 1+int(seed%4))
 		if shards.Count() != 1+int(seed%4) {
 			t.Fatalf("seed %d: the keys were divided at %q", seed, shards)
 		}
 		for _, d := range returners {
-			for i, slice := range d.seal(m.Cut[d.Writer()]*clock.Seq(random.IntN(2)), shards).Slices {
+			for i, slice := range d.seal(m.Cut[d.Writer()]*clock.Seq(random.IntN(2)), shards, read[d]...).Slices {
 				noError(t, folders[i].Slices().Keep(slice))
 			}
 			d.sendRuns(byRuns)

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
@@ -47,10 +48,18 @@ func (d *booker) check(err error) {
 }
 
 func newBooker(b testing.TB, n uint64, now *time.Time) *booker {
+	return bookerOn(b, memfs.New(n), n, now)
+}
+
+// bookerOn founds a swarm on a disk that is empty.
+func bookerOn(b testing.TB, disk vfs.FS, n uint64, now *time.Time) *booker {
 	d := &booker{b: b, writer: clock.WriterID(n * 0x9e3779b97f4a7c15), dice: rand.New(rand.NewPCG(n, 0))}
-	cfg := plainConfig(memfs.New(n), founder.Writer)
+	cfg := plainConfig(disk, founder.Writer)
 	cfg.Wall = func() time.Time { return *now }
-	_, err := store.Init(b.Context(), cfg, epoch.Hash{1}, func(func(crdt.Doc, error) bool) {}, founder)
+	names, err := disk.List(".")
+	if len(names) <= 1 { // the folder's lock
+		_, err = store.Init(b.Context(), cfg, epoch.Hash{1}, func(func(crdt.Doc, error) bool) {}, founder)
+	}
 	d.check(err)
 	cfg.Writer = d.writer
 	d.cfg = cfg
@@ -120,13 +129,22 @@ func (d *booker) backlog() (packed []string) {
 
 func (d *booker) compact() {
 	defer d.Pin()()
+	d.swapTo(d.fold(d.Clock(), 0))
+}
+
+func (d *booker) fold(cut clock.Vector, timeMs int64) epoch.ID {
 	parent, m := d.Epoch()
-	id, err := d.Fold(d.b.Context(), parent, epoch.Plan{Cut: d.Clock(), Voters: m.Voters})
+	id, err := d.Fold(d.b.Context(), parent, epoch.Plan{Cut: cut, Time: timeMs, Voters: m.Voters})
 	d.check(err)
+	return id
+}
+
+func (d *booker) swapTo(id epoch.ID) {
 	snap, err := d.Shelf().Open(id)
 	d.check(err)
 	d.check(d.Adopt(snap))
 	d.Swap(snap)
+	d.Rejudge()
 }
 
 // restart returns once the store can answer.

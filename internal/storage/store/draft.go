@@ -91,7 +91,7 @@ func (st *stage) draft(w *write) (*draft, error) {
 			change = nil
 			continue
 		}
-		if err != nil || a.by.Seq == a.after {
+		if err = cmp.Or(st.view.Err(), err); err != nil || a.by.Seq == a.after {
 			return a, err
 		}
 		again, err := change.Revise(st, st.entries)

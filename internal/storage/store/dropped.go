@@ -55,7 +55,7 @@ func (s *Store) listDropped(ctx context.Context, next *snapshot.Snapshot) (findi
 	d.beyondCut = v.Overlay.Beyond(m.Cut).Get
 	err := d.noteAll(gone)
 	if gone == nil {
-		err = s.eachUnreplaced(ctx, v.Overlay, own, m.Cut, d.examine)
+		err = s.eachUnreplaced(ctx, v.Overlay, asOf(ctx, v.Overlay, m.Cut), own, m.Cut, d.examine)
 	}
 	if err == nil && d.found.Plus(d.ended) == d.want {
 		d.values, d.found = append(d.values, d.ofEnded...), d.want
@@ -75,8 +75,8 @@ func (s *Store) listDropped(ctx context.Context, next *snapshot.Snapshot) (findi
 	return finding{shown, m.Number, d.found, d.want}, nil
 }
 
-// eachUnreplaced visits each document with the values of some backlogs that a cut would have left in it, for all that this disk knows.
-func (s *Store) eachUnreplaced(ctx context.Context, o *overlay.View, backlogs []crdt.Backlog, cut clock.Vector, visit func(crdt.Doc) error) error {
+// eachUnreplaced visits each document with the values of some backlogs that a cut would have left in it, given the overlay's changes.
+func (s *Store) eachUnreplaced(ctx context.Context, o *overlay.View, changes iter.Seq2[crdt.Doc, error], backlogs []crdt.Backlog, cut clock.Vector, visit func(crdt.Doc) error) error {
 	own := crdt.Backlogs{}
 	for _, b := range backlogs {
 		own.Add(b)
@@ -105,7 +105,7 @@ func (s *Store) eachUnreplaced(ctx context.Context, o *overlay.View, backlogs []
 		}
 		return cmp.Or(err, old.Err())
 	}
-	for doc, err := range asOf(ctx, o, cut) {
+	for doc, err := range changes {
 		if err = cmp.Or(err, passUntil(doc.Key)); err == nil && more && old.Key() == doc.Key {
 			folded = old.EntriesInto(folded)
 			held = crdt.Join(held[:0], folded, o.SiftsInCut().Remove(doc.Key, folded, doc.Entries))

@@ -3,7 +3,7 @@ package store
 import (
 	"context"
 	"errors"
-	"maps"
+	"iter"
 	"slices"
 	"sync"
 
@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
 )
@@ -30,9 +31,8 @@ type lookingAhead struct {
 
 // ahead is a search of an epoch that is being built.
 type ahead struct {
-	id   epoch.ID
-	own  []crdt.Backlog
-	held clock.Vector // of the cut, when it began
+	id  epoch.ID
+	own []crdt.Backlog
 	// suspects has the rows of the depot's values in each range, until that has been searched. It is nil if the search has failed.
 	suspects [][]byte
 	// gone has those that the range lacks, each followed by its winner.
@@ -63,12 +63,12 @@ func (s *Store) gatherSuspects(ctx context.Context, m *snapshot.Manifest) ahead 
 		return ahead{}
 	}
 	defer v.Close()
-	a := ahead{own: s.ownBacklogs(v, m, v.Epoch().Number), held: heldOf(v.Overlay, m.Cut), suspects: make([][]byte, len(m.Ranges)), gone: make([][]byte, len(m.Ranges))}
+	a := ahead{own: s.ownBacklogs(v, m, v.Epoch().Number), suspects: make([][]byte, len(m.Ranges)), gone: make([][]byte, len(m.Ranges))}
 	if len(a.own) == 0 || len(m.Ranges) == 0 {
 		return ahead{}
 	}
 	rng, bytes := 0, 0
-	err = s.eachUnreplaced(ctx, v.Overlay, a.own, m.Cut, func(doc crdt.Doc) error {
+	err = s.eachUnreplaced(ctx, v.Overlay, mentioning(ctx, v.Overlay, a.own, m.Cut), a.own, m.Cut, func(doc crdt.Doc) error {
 		for rng < len(m.Ranges)-1 && m.Ranges[rng].Last < doc.Key {
 			rng++
 		}
@@ -86,6 +86,26 @@ func (s *Store) gatherSuspects(ctx context.Context, m *snapshot.Manifest) ahead 
 		return ahead{}
 	}
 	return a
+}
+
+// mentioning is [asOf] with little but the entries that are by the backlogs' writers, or name them.
+func mentioning(ctx context.Context, o *overlay.View, backlogs []crdt.Backlog, cut clock.Vector) iter.Seq2[crdt.Doc, error] {
+	docs, err := o.ToFold(ctx, heldOf(o, cut), "")
+	if err != nil {
+		docs = o.Roughly(cut)(ctx, "", "")
+	}
+	var writers []clock.WriterID
+	for _, b := range backlogs {
+		writers = append(writers, b.Writer)
+	}
+	mentions := crdt.NewMentions(writers)
+	return func(yield func(crdt.Doc, error) bool) {
+		for doc, err := range docs {
+			if doc = mentions.Of(doc); (err != nil || len(doc.Entries) > 0) && !yield(doc, err) {
+				return
+			}
+		}
+	}
 }
 
 // search changes nothing if it fails.
@@ -110,7 +130,7 @@ func (a *ahead) search(rng int, next *snapshot.Cursor) error {
 	return next.Err()
 }
 
-// finishAhead ends any search. It returns what [ahead.gone] has, unless a search begun now would do better.
+// finishAhead ends any search. It returns what [ahead.gone] has, if that matches the fold's tally.
 func (s *Store) finishAhead(d *droppedSearch, own []crdt.Backlog) (gone [][]byte) {
 	s.ahead.mu.Lock()
 	a := s.ahead.ahead
@@ -124,7 +144,7 @@ func (s *Store) finishAhead(d *droppedSearch, own []crdt.Backlog) (gone [][]byte
 			return nil
 		}
 	}
-	if a.found != d.want && !maps.Equal(a.held, heldOf(d.view.Overlay, d.view.Snapshot.Manifest().Cut)) {
+	if a.found != d.want {
 		return nil
 	}
 	return a.gone

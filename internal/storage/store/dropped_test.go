@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,7 +53,7 @@ func beatenAway(t *testing.T, later int) (returner, folder *depot, listed *[]str
 	snap, err := folder.Shelf().Open(id)
 	noError(t, errors.Join(err, folder.Adopt(snap)))
 	folder.Swap(snap)
-	if entries, _ := snap.Get("a"); crdt.Resolve(entries, snap.Manifest().Outlook()).HasConflicts() {
+	if entries, _ := snap.Get("a"); crdt.Resolve(entries, snap.Outlook()).HasConflicts() {
 		t.Fatal("the beaten value is in the epoch")
 	}
 	for range later {
@@ -172,7 +173,9 @@ func TestASearchAheadListsNothingBeforeTheEpochIsAdoptedNorWhatIsOverwrittenMean
 		returner, folder, listed := beatenAway(t, 0)
 		var log strings.Builder
 		returner.cfg.Log = slog.New(slog.NewTextHandler(&log, nil))
-		returner.crash()
+		if returner.crash(); want > 0 { // so that its values are in a table
+			noError(t, returner.Checkpoint(t.Context()))
+		}
 		noError(t, returner.adoptFrom(folder, func(id epoch.ID, b *snapshot.Builder) {
 			if returner.LookAhead(t.Context(), id, b); len(*listed) > 0 {
 				t.Errorf("it lists %q of a mere candidate", *listed)
@@ -200,5 +203,50 @@ func TestASurplusOutlastsARestart(t *testing.T) {
 	returner.crash()
 	if left, _ := returner.Surplus(); left != nil {
 		t.Errorf("%+v is back, though it was dealt with", left)
+	}
+}
+
+// Two depots replace the value. Then, in a crowd, each stops naming it because the other does. The fold sees only their later writes.
+func TestASearchAheadFindsAValueThatOnlyOverwrittenEntriesName(t *testing.T) {
+	depots := depotsApart(t, 2, 8)
+	var now atomic.Int64
+	for _, d := range depots {
+		d.cfg.Wall = func() time.Time { return time.UnixMilli(now.Add(1)) }
+		d.crash()
+	}
+	stayer, folder, namers, crowd := depots[0], depots[1], depots[2:4], depots[4:]
+	var log strings.Builder
+	var listed []store.Superseded
+	stayer.cfg.Log = slog.New(slog.NewTextHandler(&log, nil))
+	stayer.cfg.Superseded = func(values []store.Superseded) error { listed = append(listed, values...); return nil }
+	stayer.crash()
+	race := func(writers, hearers []*depot) {
+		for _, d := range writers {
+			_, err := d.Write([]api.Edit{{Op: api.Patch, Key: "k", Doc: fmt.Appendf(nil, `{"s":%d}`, now.Add(1))}}, "")
+			noError(t, err)
+		}
+		for _, d := range writers {
+			for _, hearer := range hearers {
+				d.sendRuns(hearer)
+			}
+		}
+		noError(t, stayer.Checkpoint(t.Context()))
+	}
+	race([]*depot{folder}, depots)
+	for _, writers := range [][]*depot{{stayer}, namers, crowd, namers} {
+		race(writers, depots[:4])
+	}
+	parent, m := folder.Epoch()
+	var kept keptLapses
+	id, err := folder.FoldKeeping(t.Context(), parent, epoch.Plan{Cut: folder.Clock(), Voters: m.Voters, Dropping: []clock.Dot{{Writer: stayer.Writer()}}}, &kept)
+	if noError(t, err); len(kept) != 1 {
+		t.Fatalf("the fold handed out %q", kept)
+	}
+	snap, err := folder.Shelf().Open(id)
+	noError(t, errors.Join(err, folder.Adopt(snap)))
+	folder.Swap(snap)
+	noError(t, stayer.adoptFrom(folder, func(id epoch.ID, b *snapshot.Builder) { stayer.LookAhead(t.Context(), id, b) }))
+	if len(listed) != 1 || !strings.Contains(log.String(), "same=true ahead=true") {
+		t.Errorf("it lists %v, and logs %s", listed, &log)
 	}
 }

@@ -234,6 +234,7 @@ func (c *creations) Create(name string) (vfs.File, error) {
 
 func TestRecordingTheEndRewritesNoSuperblock(t *testing.T) {
 	d := newDepot(t, 1)
+	noError(t, d.Checkpoint(t.Context())) // whose superblock notes that the two files exist
 	disk := &creations{FS: d.disk}
 	d.cfg.FS = disk
 	d.crash()
@@ -296,5 +297,19 @@ func TestTheAlarmForADamagedRecordOfTheEndNamesIt(t *testing.T) {
 			noError(t, d.Repairs.Verify(t.Context()))
 		}
 		d.wantAlarmOfTheEnds()
+	}
+}
+
+func TestARecordOfTheEndThatHasGoneIsDamage(t *testing.T) {
+	d := newDepot(t, 1)
+	d.putNotes(0, 10)
+	noError(t, errors.Join(d.RecordEnd(), d.disk.Remove("ends"), d.disk.Remove("ends.copy"), d.disk.SyncDir(".")))
+	if _, err := inspect(t, d.disk); !errors.Is(err, vfs.ErrDamaged) {
+		t.Errorf("inspecting found %v", err)
+	}
+	d.crash()
+	d.wantAlarmOfTheEnds()
+	if _, err := inspect(t, d.disk); err != nil {
+		t.Errorf("after a start, inspecting found %v", err)
 	}
 }

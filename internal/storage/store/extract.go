@@ -21,6 +21,8 @@ type Partial interface {
 	CheckWrite(key string) error
 	// CheckRead refuses a client's key that the leaf does not hold, or a prefix for which it cannot speak.
 	CheckRead(key string, isPrefix bool) error
+	// Expect hears of a change for which somebody has looked in vain.
+	Expect(clock.Dot)
 	// Verify is its part in [Repairs.Verify].
 	Verify(context.Context) error
 }
@@ -125,15 +127,28 @@ func (s *Store) ShownClock() clock.Vector {
 	return s.Clock()
 }
 
-// Shows reports whether that clock covers a change.
+// Shows reports whether that clock covers a change. If not, a partial leaf comes to expect it.
 func (s *Store) Shows(change clock.Dot) bool {
-	if s.IsPartial() {
+	shows := change.Seq <= s.Seq(change.Writer)
+	if !shows && s.IsPartial() {
 		if v, err := s.layers(); err == nil {
-			defer v.Close()
-			return v.Covers(change)
+			shows = v.Covers(change)
+			v.Close()
+		}
+		if !shows {
+			s.cfg.Partial.Expect(change)
 		}
 	}
-	return change.Seq <= s.Seq(change.Writer)
+	return shows
+}
+
+// ShowsAll is [Store.Shows] for each of some changes.
+func (s *Store) ShowsAll(changes clock.Vector) bool {
+	all := true
+	for w, seq := range changes {
+		all = s.Shows(clock.Dot{Writer: w, Seq: seq}) && all
+	}
+	return all
 }
 
 // IsAt reports that nothing has changed since a view.

@@ -90,8 +90,10 @@ func (f *Folding) Fold(ctx context.Context, lapses Lapses) (_ epoch.ID, err erro
 	if err != nil {
 		return epoch.ID{}, err
 	}
-	changes.Headway = f.headway
-	snap, err := s.shelf.FoldKeeping(ctx, v.Snapshot, changes, plan, s.byDepot(v, lapses))
+	start, done := s.judge.StartFold(ctx, v, plan.Cut, f.headway)
+	defer done()
+	changes.Headway, changes.Start = f.headway, start
+	snap, err := s.shelf.FoldKeeping(ctx, v.Snapshot, changes, plan, s.byDepot(v, plan, lapses))
 	if err != nil {
 		return epoch.ID{}, err
 	}

@@ -147,6 +147,23 @@ func (f timedFile) Close() error {
 	return f.File.Close()
 }
 
+// scratchDisk times all but the syncing of its files, which are large.
+type scratchDisk struct{ timedDisk }
+
+func (d scratchDisk) Create(name string) (vfs.File, error) {
+	f, err := d.timedDisk.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	return scratchFile{f.(timedFile)}, nil
+}
+
+func (d scratchDisk) Open(name string) (vfs.File, error) { return timedReads(d.timedDisk).Open(name) }
+
+type scratchFile struct{ timedFile }
+
+func (f scratchFile) Sync() error { return f.File.Sync() }
+
 // timedReads times only the reading of files, since to write or sync a large one rightly takes long.
 type timedReads struct {
 	vfs.FS

@@ -34,6 +34,9 @@ func (s *Store) txnsToIngest() int {
 // unless those that it can take have leastBytes between them. It returns the
 // indexes of those that it took, which are then durable. After an error it has taken none.
 func (s *Store) Ingest(ctx context.Context, packed []string, leastBytes int) (taken []int, err error) {
+	if err := s.makeWayFor(ctx, packed, leastBytes); err != nil {
+		return nil, err
+	}
 	var runs []overlay.Run
 	var parts []codec.Parts
 	txns, room := 0, cmp.Or(s.cfg.MaxIngestedTxns, s.txnsToIngest())
@@ -69,6 +72,29 @@ func (s *Store) Ingest(ctx context.Context, packed []string, leastBytes int) (ta
 		return nil, err
 	}
 	return taken, nil
+}
+
+// A node that has fallen off its neighbours' tails gets runs of writers that are still in its memtables. To spell those out
+// and log them would cost it as much as the live changes that it could not keep up with. See journal 851.
+// So a depot flushes first, once manyBlocked such runs come together, with the bytes that are worth blockedTables tables.
+const manyBlocked, blockedTables = 4, 16
+
+func (s *Store) makeWayFor(ctx context.Context, packed []string, leastBytes int) error {
+	blocked, bytes := 0, 0
+	for _, run := range packed {
+		// A malformed run is refused later.
+		if span, _, err := codec.UnpackBlocks(codec.Split(run).Rest); err == nil && span.Writer != s.Writer() && s.overlay.TakesOnceSettled(span) {
+			blocked, bytes = blocked+1, bytes+len(run)
+		}
+	}
+	if blocked < manyBlocked || bytes < blockedTables*leastBytes || s.cfg.IsLeaf || s.failed() != nil {
+		return nil
+	}
+	if err := s.Checkpoint(ctx); err != nil {
+		return err
+	}
+	s.overlay.Settle()
+	return nil
 }
 
 // runsPerTable bounds the memory that one takes to write. It holds a block of each, of about 2 MB.
@@ -159,5 +185,6 @@ func (s *Store) commitJudged(in overlay.Ingestions, spans []crdt.Span, admit fun
 	if s.saveSuperblock(s.superblock()) != nil {
 		s.files.RenewDue.Store(true)
 	}
+	s.saveVerdicts()
 	return nil
 }

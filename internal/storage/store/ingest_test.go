@@ -83,3 +83,25 @@ func TestRunsThatAreShortOrOutOfOrderAreLeftForApply(t *testing.T) {
 	}
 	d.wantMoves(0)
 }
+
+func TestManyRunsOfWritersInTheMemtableStillBecomeATable(t *testing.T) {
+	d := newDepot(t, 1)
+	var runs []crdt.Span
+	for w := range clock.WriterID(4) {
+		noError(t, d.Apply([]crdt.Span{runOf(50+w, 0, 1, "a", "b")}))
+		runs = append(runs, runOf(50+w, 2, 10, "a", "b"))
+	}
+	wantTaken := func(want int, when string) {
+		t.Helper()
+		if taken, err := d.ingest(0, runs...); err != nil || len(taken) != want {
+			t.Fatalf("%s, it took runs %v: %v", when, taken, err)
+		}
+	}
+	release := d.Pin()
+	wantTaken(0, "while a ballot needs exact cuts")
+	release()
+	wantTaken(4, "afterwards")
+	d.wantMoves(40)
+	d.crash()
+	d.wantMoves(40)
+}

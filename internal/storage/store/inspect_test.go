@@ -71,7 +71,7 @@ func inspect(t *testing.T, disk *memfs.FS) (failed []string, all error) {
 
 func partOf(file string) string {
 	switch dir, _, _ := strings.Cut(strings.TrimSuffix(file, ".copy"), "/"); {
-	case path.Ext(file) == ".mirror":
+	case path.Ext(file) == ".mirror", dir == "ends":
 		return "log"
 	case dir == "ledger":
 		return "own-writes"
@@ -80,6 +80,10 @@ func partOf(file string) string {
 	default:
 		return dir
 	}
+}
+
+func isALog(file string) bool {
+	return strings.HasPrefix(file, "log/") || strings.HasPrefix(file, "ledger/")
 }
 
 // syncMarkerBytes is the size of a log's last frame, in which a few flipped bits are simply put right.
@@ -94,7 +98,7 @@ func TestInspectNamesThePartOfAnyFlippedBit(t *testing.T) {
 		parts = append(parts, partOf(file))
 		b, err := vfs.ReadAll(sound, file)
 		noError(t, err)
-		if partOf(file) == "log" || partOf(file) == "own-writes" {
+		if isALog(file) {
 			b = b[:sound.Written(file)-syncMarkerBytes]
 		}
 		for i := range b {
@@ -105,7 +109,7 @@ func TestInspectNamesThePartOfAnyFlippedBit(t *testing.T) {
 			}
 		}
 	}
-	if got := strings.Join(slices.Compact(parts), " "); got != "own-writes log overlay receipts snapshot superblock" {
+	if got := strings.Join(slices.Compact(parts), " "); got != "log own-writes log overlay receipts snapshot superblock" {
 		t.Errorf("the disk has only: %s", got)
 	}
 	if _, err := inspect(t, memfs.New(1)); !errors.Is(err, store.ErrEmpty) {
@@ -154,7 +158,7 @@ func relabel(t *testing.T, disk vfs.FS, file string) bool {
 		body, sum = b[end-8-int(le.Uint32(b[end-8:])):end-8], b[end-4:]
 	case path.Ext(file) == ".index":
 		body, sum = b[12:12+le.Uint32(b[4:])], b[8:]
-	case partOf(file) != "log" && partOf(file) != "own-writes" && path.Ext(file) != ".pack": // package wal tests the logs'
+	case !isALog(file) && path.Ext(file) != ".pack": // package wal tests the logs'
 		noError(t, vfs.Save(disk, file, 200, b[1:end-4]))
 		return true
 	default:

@@ -6,9 +6,11 @@ import (
 	"slices"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/spill"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 )
 
 // show adds spans to the overlay.
@@ -57,6 +59,28 @@ func (s *Store) Rejudge() {
 	}
 	if err != nil && s.cfg.Rejudged != nil {
 		s.cfg.Rejudged(nil, err)
+	}
+}
+
+// verdictsDir has the judge's scratch files, and what it has saved.
+const verdictsDir = "claims"
+
+// loadVerdicts uses none that were saved if damage may have taken a change since: the clock can pass over one that is given up.
+func (s *Store) loadVerdicts() {
+	pool := s.shelf.Scratch()
+	saved := pool.NameFiles(verdictsDir, fmt.Sprintf("%016x", uint64(s.cfg.Writer)))
+	s.judge.Load(pool, saved, func(had clock.Vector) bool { return s.isWhole() && s.Clock().Includes(had) })
+}
+
+func (s *Store) isWhole() bool {
+	b := s.superblock()
+	return b.Behind == commitlog.NotBehind && !b.Waived && len(b.Losses) == 0
+}
+
+// saveVerdicts is for whenever the overlay has a new table. The caller holds checkpointMu.
+func (s *Store) saveVerdicts() {
+	if err := s.judge.Save(s.layers, s.Sync); err != nil {
+		s.cfg.Log.Warn("could not save the verdicts on undecided writes; a restart would judge them again", "error", err)
 	}
 }
 

@@ -89,7 +89,7 @@ func (f tollFile) Sync() error {
 }
 
 func (f tollFile) Write(b []byte) (int, error) {
-	if strings.HasSuffix(f.name, "scratch") {
+	if strings.HasPrefix(f.name, "claims/") {
 		f.disk.scratchWrites.pass()
 		f.disk.scratchBytes.Add(int64(len(b)))
 	}
@@ -100,11 +100,11 @@ func (f tollFile) ReadAt(b []byte, at int64) (int, error) {
 	if strings.HasSuffix(f.name, ".pack") {
 		f.disk.packReads.pass()
 		f.disk.packCalls.Add(1)
-	} else if strings.HasSuffix(f.name, "scratch") {
+	} else if strings.HasPrefix(f.name, "claims/") {
 		f.disk.scratchReads.pass()
 	}
 	n, err := f.File.ReadAt(b, at)
-	if strings.HasSuffix(f.name, "scratch") && f.disk.garbles.Load() {
+	if strings.HasPrefix(f.name, "claims/") && f.disk.garbles.Load() {
 		b[0]++
 	}
 	return n, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -19,17 +20,18 @@ type Lapses interface {
 
 // byDepot names the writers for a fold. One whose name has been lost to damage counts as this depot's, so that its values are kept.
 type byDepot struct {
-	to    Lapses
-	view  *view.View
-	self  string
-	names clock.Memo[string]
+	to     Lapses
+	view   *view.View
+	self   string
+	absent *epoch.Absences
+	names  clock.Memo[string]
 }
 
-func (s *Store) byDepot(v *view.View, to Lapses) snapshot.Lapses {
+func (s *Store) byDepot(v *view.View, plan epoch.Plan, to Lapses) snapshot.Lapses {
 	if to == nil {
 		return nil
 	}
-	return &byDepot{to: to, view: v, self: s.cfg.Name}
+	return &byDepot{to: to, view: v, self: s.cfg.Name, absent: epoch.IndexAbsences(plan.Absent)}
 }
 
 func (b *byDepot) name(w clock.WriterID) string { return cmp.Or(b.nodeOf(w), b.self) }
@@ -45,6 +47,8 @@ func (b *byDepot) nodeOf(w clock.WriterID) string {
 func (b *byDepot) Wants(w clock.WriterID) bool { return b.to.Wants(b.name(w)) }
 
 func (b *byDepot) Keep(key string, l crdt.Lapsed) error {
+	_, l.Awaited = b.absent.MayEdit(key, 0, l.Deadline) // a depot makes some of a partial leaf's writes, under its own name
+	l.Awaited = l.Awaited || b.absent.Has(b.nodeOf(l.Change.Writer))
 	return b.to.Keep(b.name(l.Change.Writer), key, l)
 }
 

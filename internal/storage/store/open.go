@@ -34,7 +34,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 		return nil, err
 	}
 	sparing, opts := vfs.SparingReserve(cfg.FS), cfg.Snapshot
-	opts.Scratch = timedDisk{sparing, &s.watch}
+	opts.Scratch = scratchDisk{timedDisk{sparing, &s.watch}}
 	s.shelf, err = snapshot.OpenShelf(timedReads{sparing, &s.readWatch}, commitlog.SnapshotDir, opts)
 	if err != nil {
 		return nil, err
@@ -62,6 +62,8 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	if err := s.recover(tables); err != nil {
 		return nil, err
 	}
+
+	s.loadVerdicts()
 
 	if s.EndUnrecorded() { // a checkpoint needs more room, and may use up what there is
 		_ = s.RecordEnd() // after an error it stays due

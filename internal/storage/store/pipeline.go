@@ -104,7 +104,9 @@ func (s *Store) tryCommit(writes []*write, ahead *flight, makeWay func(*stage, i
 	}
 	defer v.Close()
 	st := s.newStage(v, replay, ahead)
-	if done, err = st.addGroup(writes); err != nil || len(st.Spans) == 0 {
+	done, err = st.addGroup(writes)
+	s.keepRepeatsInDoubt(writes[:done])
+	if err != nil || len(st.Spans) == 0 {
 		return done, err
 	}
 	return done, s.enact(st, ahead, func() {

@@ -19,13 +19,17 @@ type racers struct {
 	state    crdt.State
 	dice     *rand.Rand
 	bays     int
+	holds    int // that each depot keeps
 	ttlMs    int64
 	nowMs    int64
+	steps    int64
 	depots   []racer
 	ousted   map[string]*fleetHold // by body, in case it stands again
 	flying   []flyingWrite
 	landed   clock.Vector
 	docs     map[string][]crdt.Entry
+	folded   map[string][]crdt.Entry
+	epochMs  int64
 	replay   *crdt.Replay
 	verdicts crdt.Verdicts
 }
@@ -50,7 +54,7 @@ type flyingWrite struct {
 
 func newRacers(tb testing.TB, seed uint64, depots, bays int, beganMs, ttlMs int64) *racers {
 	f := &racers{
-		Outlook: crdt.Committed{}, tb: tb, dice: rand.New(rand.NewPCG(seed, 0)), bays: bays, ttlMs: ttlMs, nowMs: beganMs,
+		Outlook: crdt.Committed{}, tb: tb, dice: rand.New(rand.NewPCG(seed, 0)), bays: bays, holds: max(2, bays*workload.BerthsPerBay/9/600), ttlMs: ttlMs, nowMs: beganMs,
 		ousted: map[string]*fleetHold{}, landed: clock.Vector{}, docs: map[string][]crdt.Entry{}, replay: crdt.NewReplay(nil),
 	}
 	for range depots {
@@ -62,9 +66,29 @@ func newRacers(tb testing.TB, seed uint64, depots, bays int, beganMs, ttlMs int6
 func (f *racers) Covers(d clock.Dot) bool              { return f.landed.Covers(d) }
 func (f *racers) Verdict(txn clock.Dot) crdt.Verdict   { return f.verdicts.Verdict(txn) }
 func (f *racers) Delayed(txn clock.Dot) bool           { return f.verdicts.Delayed(txn) }
+func (f *racers) EpochTime() int64                     { return f.epochMs }
 func (f *racers) get(key string) ([]crdt.Entry, error) { return f.docs[key], nil }
 
-func (f *racers) resolve(key string) *crdt.State { return f.state.Resolve(f.docs[key], f).At(f.nowMs) }
+func (f *racers) whole(key string) ([]crdt.Entry, error) {
+	return crdt.Join(nil, f.folded[key], f.docs[key]), nil
+}
+
+func (f *racers) resolve(key string) *crdt.State {
+	entries, _ := f.whole(key)
+	return f.state.Resolve(entries, f).At(f.nowMs)
+}
+
+// adopt moves all the depots to a store's epoch, which holds just what has landed.
+func (f *racers) adopt(d *booker) {
+	snap := d.Snapshot()
+	defer snap.Close()
+	m := snap.Manifest()
+	f.docs, f.folded, f.epochMs = map[string][]crdt.Entry{}, map[string][]crdt.Entry{}, m.Time
+	for c := snap.Cursor(); c.Next(); {
+		f.folded[c.Key()] = c.Entries()
+	}
+	f.Outlook, f.replay, f.verdicts = crdt.Committed(m.Cut).In(m.Format, m.Cuts), crdt.NewReplay(m.Cut).In(m.Format, m.Cuts), crdt.Verdicts{}
+}
 
 // shows is the body with which a key was booked, or empty.
 func (f *racers) shows(key string) string {
@@ -75,22 +99,25 @@ func (f *racers) shows(key string) string {
 }
 
 // race returns so many writes, in the order in which they arrive. Each depot makes five a second.
-func (f *racers) race(writes int) (spans []crdt.Span) {
-	defer f.replay.Close()
+func (f *racers) race(writes int) []crdt.Span { return f.raceOn(writes)[:writes] }
+
+// raceOn returns a few more, so that it can be called again.
+func (f *racers) raceOn(writes int) (spans []crdt.Span) {
 	const lagMs, perSec = 500, 5
-	beganMs, depots, holds := f.nowMs, int64(len(f.depots)), max(2, f.bays*workload.BerthsPerBay/9/600)
+	beganMs, depots := f.nowMs, int64(len(f.depots))
 	for step := int64(0); len(spans) < writes; step++ {
 		if f.nowMs = beganMs + step*1000/perSec/depots; step%16 == 0 {
 			spans = f.land(spans)
 		}
+		f.steps++
 		n := f.dice.IntN(len(f.depots))
-		if dueMs := f.nowMs + lagMs/2 + lagMs*int64(n)/depots; len(f.depots[n].held) < holds {
-			f.book(&fleetHold{fleetBooking{depot: n}, fmt.Sprintf(`{"booking":%d}`, 1e9+step)}, dueMs)
+		if dueMs := f.nowMs + lagMs/2 + lagMs*int64(n)/depots; len(f.depots[n].held) < f.holds {
+			f.book(&fleetHold{fleetBooking{depot: n}, fmt.Sprintf(`{"booking":%d}`, 1e9+f.steps-1)}, dueMs)
 		} else {
 			f.renewOrRelease(&f.depots[n], dueMs)
 		}
 	}
-	return spans[:writes]
+	return spans
 }
 
 func (f *racers) book(h *fleetHold, dueMs int64) {
@@ -141,7 +168,7 @@ func (f *racers) land(spans []crdt.Span) []crdt.Span {
 		f.landed.Raise(w.span.Last())
 		return true
 	})
-	if _, err := f.replay.Advance(notices, f.landed, func(string) ([]crdt.Entry, error) { return nil, nil }, f.get); err != nil {
+	if _, err := f.replay.Advance(notices, f.landed, func(key string) ([]crdt.Entry, error) { return f.folded[key], nil }, f.get); err != nil {
 		f.tb.Fatal(err)
 	}
 	f.verdicts = f.replay.Verdicts()
@@ -150,7 +177,7 @@ func (f *racers) land(spans []crdt.Span) []crdt.Span {
 
 func (f *racers) write(h *fleetHold, op crdt.Op, body string, dueMs int64) {
 	d := &f.depots[h.depot]
-	span, docs := claimAll(f.tb, h.keys, op, body, f.ttlMs, crdt.Author{Dot: d.last, Time: f.nowMs}, f, f.resolve, f.get)
+	span, docs := claimAll(f.tb, h.keys, op, body, f.ttlMs, crdt.Author{Dot: d.last, Time: f.nowMs}, f, f.resolve, f.whole)
 	for _, key := range h.keys {
 		d.writing[key] = true
 	}

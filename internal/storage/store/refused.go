@@ -2,10 +2,13 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
+	"github.com/tidewater-freight/tideline/internal/storage/receipt"
 )
 
 // A write that was never acknowledged may lie whole in the log, and so in a copy of the data folder. If this disk
@@ -38,6 +41,21 @@ func (s *Store) noteRefusedBehind(ahead, rec *commitlog.Record) {
 	if len(rec.Receipts) > 0 {
 		both := &commitlog.Record{Own: true, Spans: slices.Concat(ahead.Spans, rec.Spans), Receipts: slices.Concat(ahead.Receipts, rec.Receipts)}
 		s.refused.Store(&refusedGroup{both, s.log.Number, ahead.Last()})
+	}
+}
+
+// keepRepeatsInDoubt is for writes that have been staged. A repeat of one that may yet be logged again must not be
+// told that its condition has failed, or given any other answer that says that it did not happen.
+func (s *Store) keepRepeatsInDoubt(writes []*write) {
+	group := s.refused.Load()
+	if group == nil {
+		return
+	}
+	for _, w := range writes {
+		_, isRefusal := errors.AsType[*api.Error](w.err)
+		if isRefusal && slices.ContainsFunc(group.Receipts, func(r receipt.Receipt) bool { return r.Key == w.key }) {
+			w.err = cmp.Or(s.failed(), ErrDisk)
+		}
 	}
 }
 

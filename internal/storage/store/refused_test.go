@@ -6,7 +6,9 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/lab/memfs"
@@ -98,5 +100,32 @@ func TestACopyKeepsAnAcknowledgedWriteThatItsMirrorLacks(t *testing.T) {
 		d.cfg.FS = d.disk
 		d.open()
 		d.wantMoves(2)
+	}
+}
+
+func TestARepeatOfAWriteInDoubtIsNotToldThatItsConditionHasFailed(t *testing.T) {
+	tookEffect := 0
+	for step := 1; step <= 8; step++ {
+		now := time.UnixMilli(1e12)
+		d := newDepot(t, 1, func(cfg *store.Config) { cfg.Wall = func() time.Time { return now } })
+		_, err := d.Write([]api.Edit{{Op: api.Put, Key: "hold", Doc: []byte(`{}`), TTL: "1s"}}, "")
+		noError(t, err)
+		edits := []api.Edit{{Op: api.Patch, Key: "hold", Doc: []byte(`{}`), IfMatch: "*", CheckOnly: true}, {Op: api.Put, Key: "job", Doc: []byte(`{"done":true}`)}}
+		d.disk.FailAt(step)
+		if _, err := d.Write(edits, "once"); err == nil {
+			continue
+		}
+		now = now.Add(time.Minute)
+		_, repeat := d.Write(edits, "once")
+		d.disk.Heal()
+		noError(t, d.Checkpoint(t.Context()))
+		if _, err := d.Write(edits, "once"); err == nil {
+			if tookEffect++; !errors.Is(repeat, store.ErrDisk) {
+				t.Errorf("step %d: the write took effect, after a repeat was told: %v", step, repeat)
+			}
+		}
+	}
+	if tookEffect == 0 {
+		t.Error("no refused write took effect")
 	}
 }

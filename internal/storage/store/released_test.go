@@ -40,7 +40,7 @@ func TestAFoldOfABacklogDropsOnlyTheLostClaimsThatWereReleased(t *testing.T) {
 	defer snap.Close()
 	for key, want := range map[string]int{"k1": 0, "k2": 0, "lone": 0, "won": 0, "held": 1} {
 		entries, err := snap.Get(key)
-		if got := len(crdt.Resolve(entries, snap.Manifest().Outlook()).Quarantine()); err != nil || got != want {
+		if got := len(crdt.Resolve(entries, snap.Outlook()).Quarantine()); err != nil || got != want {
 			t.Errorf("the epoch lists %d writes to %s (%v); want %d", got, key, err, want)
 		}
 	}

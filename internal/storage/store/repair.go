@@ -109,6 +109,7 @@ func (r *Repairs) cutBack(comeBack bool, cut func() error) error {
 	if err := r.store.amendSuperblock(func(b *commitlog.Superblock) { b.FallBehind(held) }); err != nil {
 		return err
 	}
+	defer r.store.judge.DiscardUseless() //nolint:errcheck // it leaves nothing whole
 	if err := cut(); err != nil {
 		return err
 	}

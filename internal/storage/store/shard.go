@@ -85,7 +85,7 @@ func (sh *Shard) answer(ctx context.Context, v *view.View, body []byte, keep Lap
 	changes := func() (snapshot.Changes, error) {
 		return sh.store.changesToFold(ctx, v, sh.plan, sh.keys, sh.bundles, imports)
 	}
-	answer, err := sh.shard.Answer(ctx, question, changes, sh.store.byDepot(v, keep))
+	answer, err := sh.shard.Answer(ctx, question, changes, sh.store.byDepot(v, sh.plan, keep))
 	if err != nil {
 		return nil, err
 	}

@@ -248,6 +248,7 @@ func (s *Store) viewLocked() (*view.View, error) {
 		return nil, ErrRepairing
 	}
 	v := &view.View{Snapshot: s.snapshot.Retain(), Overlay: s.overlay.View(), Names: &s.names, Recent: &s.recent, Oversized: &s.oversized, Grace: s.grace()}
+	v.Misreads = s.snapshot.Misreads()
 	v.Now = s.cfg.Wall().UnixMilli() // after the grace, which ends just as a fast time is corrected
 	v.Grace = s.withLags(v.Grace, v.Now)
 	// A peer may have brought the stranded changes back before they could be released.
@@ -325,7 +326,7 @@ func (s *Store) Close() (err error) {
 		_ = s.next.Close() // it is empty
 	}
 	s.restating.close()
-	s.judge.Reset()
+	s.judge.Close()
 	s.recent.Clear()
 	s.overlay.Close()
 	if s.snapshot != nil {

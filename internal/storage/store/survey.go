@@ -84,6 +84,11 @@ func onlyFor(changes snapshot.Changes, ownEndings bundle.Docs, take func() (*bun
 	return needed
 }
 
+// IsSurvey reports that an answer is one. It may be called beside a step.
+func (j *Join) IsSurvey(q Question, answer string) bool {
+	return len(q.Body) == 0 && len(answer) > 0 && answer[0] != reported
+}
+
 // takeFirst notes the answer to the empty question.
 func (j *Join) takeFirst(q Question, answer []byte) {
 	switch {

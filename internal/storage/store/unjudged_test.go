@@ -111,7 +111,9 @@ func TestAKeyIsJudgedAgainOnceAnEpochHasMadeItsDamagedTableNeedless(t *testing.T
 			noError(t, err)
 			snap, err := d.Shelf().Open(id)
 			noError(t, err)
-			noError(t, errors.Join(d.Adopt(snap), d.claimNotes(0, 1), d.disk.SpoilSector(table, 0)))
+			// The judge reads a key's changes only if it has passed a delete or a deadline by.
+			_, err = d.Write([]api.Edit{{Op: api.Patch, Key: noteKey(0), Doc: []byte(`{}`), TTL: "8760h"}}, "")
+			noError(t, errors.Join(err, d.Adopt(snap), d.claimNotes(0, 1), d.disk.SpoilSector(table, 0)))
 			d.AwaitApplying(snap) // which judges that claim on the new epoch
 			d.Swap(snap)
 			if readsMeanwhile {

@@ -17,3 +17,13 @@ func (s *Store) WrittenBy(c clock.Vector, matches func(depot string) bool) clock
 	}
 	return part
 }
+
+// WritersNamed is [view.View.WritersNamed], and is empty if there is no view.
+func (s *Store) WritersNamed(node string) []clock.WriterID {
+	v, err := s.RawView()
+	if err != nil {
+		return nil
+	}
+	defer v.Close()
+	return v.WritersNamed(node)
+}

@@ -35,10 +35,12 @@ func newLayers(t *testing.T) *layers {
 	return l
 }
 
+func (l *layers) unjudged() *View {
+	return &View{Snapshot: l.snap.Retain(), Overlay: l.changes.View(), Names: new(Names), Recent: new(Recent)}
+}
+
 func (l *layers) view() *View {
-	v, err := new(Judge).View(func() (*View, error) {
-		return &View{Snapshot: l.snap.Retain(), Overlay: l.changes.View(), Names: new(Names), Recent: new(Recent)}, nil
-	})
+	v, err := new(Judge).View(func() (*View, error) { return l.unjudged(), nil })
 	check(l.t, err)
 	l.t.Cleanup(v.Close)
 	return v
@@ -59,8 +61,11 @@ func (l *layers) fold() {
 // race has several writers make the same edit, none having seen the others. The last
 // one wins. Equal values are no conflict, so the others' plain values differ a little.
 func (l *layers) race(writers clock.WriterID, op crdt.Op, claim bool, body string, keys ...string) {
+	verdicts := l.view().verdicts // a new judge reads the overlay, and no write here bears on a later key
 	for _, key := range keys {
-		v := l.view()
+		v := l.unjudged()
+		v.verdicts = verdicts
+		l.t.Cleanup(v.Close)
 		entries, err := v.Entries(key)
 		check(l.t, err)
 		for w := clock.WriterID(1); w <= writers; w++ {

@@ -88,7 +88,7 @@ func (r *Reader) resolve(key string, changes []crdt.Entry) (*crdt.State, error) 
 	}
 	state := r.state.Resolve(entries, v)
 	err = v.checkOwed(key, state)
-	return state.AtWith(v.Now, v.Grace), err
+	return state.AtWith(v.Now, v.Grace), cmp.Or(v.Err(), err)
 }
 
 // MayReturn reports that a key's document may be absent only by a deadline, by a claim that can still fall,

@@ -289,6 +289,9 @@ func (r *Recent) admits(key string, entries int) bool {
 
 // keep takes a document as v shows it.
 func (r *Recent) keep(doc *recentDoc, v *View) {
+	if v.Err() != nil {
+		return
+	}
 	doc.at = v.Overlay.Moment()
 	if doc.changed && doc.abridgement.Tables() > 0 {
 		doc.forgetFolded(v)

@@ -165,7 +165,7 @@ func (d *recentDoc) take(news []crdt.Entry, eagerly bool) {
 // forgetFolded keeps only the version of what the snapshot holds, which is all that a read asks of it.
 func (d *recentDoc) forgetFolded(v *View) {
 	if d.committed == nil {
-		state := resolve(d.foldedEntries(), v.Snapshot.Manifest().Outlook())
+		state := resolve(d.foldedEntries(), v.Snapshot.Outlook())
 		defer release(state)
 		d.committed = new(state.Version())
 	}

@@ -16,6 +16,30 @@ type Told struct {
 	Takeovers []clock.Dot // those that are overturned
 	Indexes   string      // the JSON of the settings that declare those over its keys
 	Rules     string      // likewise, as [rule.Within] gives it; empty if no upstream has told of any
+	// Writers is nil before format 11.
+	Writers *Writers
+}
+
+// Writers is all that a partial leaf knows of them. It stands for the extract's, to which news may have added.
+type Writers struct {
+	Cut   clock.Vector
+	Cuts  *crdt.Cuts
+	Names map[clock.WriterID]string
+}
+
+func (t *Told) writers() *Writers {
+	if t == nil {
+		return nil
+	}
+	return t.Writers
+}
+
+// cut is that of the view's epoch.
+func (v *View) cut() clock.Vector {
+	if known := v.Told.writers(); known != nil {
+		return known.Cut
+	}
+	return v.Snapshot.Manifest().Cut
 }
 
 // IndexesKey is the document that declares the swarm's indexes, and RosterPrefix starts the key of each depot's listing.

@@ -41,6 +41,9 @@ type View struct {
 	// Told is nil, but on a partial leaf.
 	Told *Told
 
+	// Misreads is the snapshot's count when the view was taken: see [View.Err].
+	Misreads uint64
+
 	verdicts crdt.Verdicts // see [Judge]
 	picker   *picker       // see [View.picking]
 }
@@ -51,6 +54,9 @@ func (v *View) Close() {
 	v.Overlay.Close()
 }
 
+// Err must be checked before anything is answered or written on the view's word: see [snapshot.Snapshot.Misreads].
+func (v *View) Err() error { return v.Snapshot.Misread(v.Misreads) }
+
 // Epoch names the view's snapshot.
 func (v *View) Epoch() epoch.ID { return v.Snapshot.Epoch() }
 
@@ -58,13 +64,18 @@ func (v *View) Epoch() epoch.ID { return v.Snapshot.Epoch() }
 func (v *View) Covers(d clock.Dot) bool { return v.Overlay.Covers(d) }
 
 // Committed implements [crdt.Outlook].
-func (v *View) Committed(d clock.Dot) bool { return v.Snapshot.Manifest().Cut.Covers(d) }
+func (v *View) Committed(d clock.Dot) bool { return v.cut().Covers(d) }
 
 // EpochTime implements [crdt.Outlook].
 func (v *View) EpochTime() int64 { return v.Snapshot.Manifest().Time }
 
 // Cuts implements [crdt.Outlook].
-func (v *View) Cuts() *crdt.Cuts { return v.Snapshot.Manifest().Cuts }
+func (v *View) Cuts() *crdt.Cuts {
+	if known := v.Told.writers(); known != nil {
+		return known.Cuts
+	}
+	return v.Snapshot.Cuts()
+}
 
 // Format implements [crdt.Outlook].
 func (v *View) Format() epoch.Format { return v.Snapshot.Manifest().Format }

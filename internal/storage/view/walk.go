@@ -114,7 +114,7 @@ func (v *View) Contested(ctx context.Context) ([]string, error) {
 	var keys []string
 	var folded []crdt.Entry
 	var state crdt.State
-	c, committed := v.Snapshot.Cursor(), v.Snapshot.Manifest().Outlook()
+	c, committed := v.Snapshot.Cursor(), v.Snapshot.Outlook()
 	sifts, next := v.Overlay.SiftsInCut(), reach(v.justUnsettled)
 	if len(sifts) > 0 {
 		next = everything

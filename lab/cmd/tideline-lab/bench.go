@@ -28,7 +28,7 @@ const (
 )
 
 func benchCommand() *cobra.Command {
-	return parentCommand("bench", "Measure a rejoin, checking every answer", benchRejoinCommand(), benchReportCommand(), benchRigCommand(), benchBusyCommand(), benchNodeCommand(), benchDataCommand())
+	return parentCommand("bench", "Measure a rejoin, checking every answer", benchRejoinCommand(), benchReportCommand(), benchFleetCommand(), benchRigCommand(), benchBusyCommand(), benchNodeCommand(), benchDataCommand())
 }
 
 // benchFlags are the flags of bench rejoin that are not fields of a Scenario or a Machine.
@@ -78,6 +78,7 @@ func benchRejoinCommand() *cobra.Command {
 	// Has each node take in and fold a fraction of the played writes. Off because a counter then has few writers but in the last hour, which would
 	// hide a build whose sums remember theirs, as 450e2491's do. Turn it on where machines are paid for. See journal/293-reaching-the-heal.md.
 	flags.BoolVar(&s.Condense, "condense", false, "reach the heal sooner, by fewer played writes that leave the same epochs")
+	flags.IntVar(&s.Slices, "slices", 10, "in scatter, play the stretch before the heal in this many parts, so that its values race less; with 1, they all race")
 	flags.Uint64Var(&s.Spec.Seed, "seed", 0, "picks the documents, the requests and the faults (default a new one)")
 	flags.IntVar(&s.Spec.Depots, "depots", 6, "how many nodes share the swarm's documents and writes")
 	flags.Float64Var(&b.scale, "scale", 0.1, "the share of 3 million documents, of 30,000 writes a second, and of the links' speed")

@@ -92,7 +92,7 @@ def change(transport: Transport, request: Request, seconds: float, key: str | No
 
 def _may_have_taken_effect(error: Error) -> bool:
     if isinstance(error, Refused):
-        return error.status >= 500 and error.code not in _HARMLESS
+        return error.status >= 500 and error.code not in _HARMLESS and not error.problem.get("nothing_written")
     return isinstance(error, Unreachable) and not isinstance(error, NeverSent)
 
 

@@ -31,6 +31,7 @@ class Request:
     headers: Mapping[str, str] = dataclasses.field(default_factory=dict)
     body: bytes | None = None
     parse_float: Callable[[str], object] = float
+    stream: Callable[[], Iterator[bytes]] | None = None  # makes each attempt's body
 
     def with_header(self, name: str, value: str) -> "Request":
         return dataclasses.replace(self, headers={**self.headers, name: value})
@@ -71,6 +72,10 @@ class Transport:
         except ValueError as error:
             raise Unreachable(f"{self._url} did not answer with JSON: {body[:200]!r}") from error
 
+    def stream(self, request: Request) -> contextlib.AbstractContextManager[Any]:
+        """Gives a successful answer, whose body has yet to be read."""
+        return self._open(request, self._timeout)
+
     def events(self, request: Request) -> Iterator[Any]:
         """Yields the data of server-sent events. It ends only by an error."""
         with self._open(request, _WATCH_SILENCE_SECONDS) as response:
@@ -90,7 +95,7 @@ class Transport:
             response = self._pool.urlopen(
                 request.method,
                 self._root + request.target(),
-                body=request.body,
+                body=request.stream() if request.stream else request.body,
                 headers={**self._headers, **request.headers},
                 timeout=urllib3.Timeout(connect=CONNECT_SECONDS, read=timeout),
                 retries=False,
@@ -99,7 +104,7 @@ class Transport:
                 enforce_content_length=True,
             )
             try:
-                if response.status not in (200, 202):
+                if response.status not in (200, 202, 206):
                     raise self._failure(response.status, response.headers, response.read())
                 yield response
             finally:

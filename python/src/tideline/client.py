@@ -8,12 +8,27 @@ import time
 import urllib.parse
 from collections.abc import Generator, Iterator, Mapping, Sequence
 from decimal import Decimal
-from typing import Any, Literal, Self, cast
+from typing import Any, BinaryIO, Literal, Self, cast
 
-from . import _retry
+from . import _files, _retry
 from ._transport import Request, Transport, encode
 from .errors import Error
-from .types import Changes, Doc, Edit, Event, Index, Page, QuarantineEntry, Read, Receipt, Rule, Totals
+from .types import (
+    Changes,
+    Doc,
+    Edit,
+    Event,
+    File,
+    FileReceipt,
+    Fleet,
+    Index,
+    Page,
+    QuarantineEntry,
+    Read,
+    Receipt,
+    Rule,
+    Totals,
+)
 
 Duration = float | datetime.timedelta  # a number is seconds
 TTL = Duration | Literal["never"]
@@ -255,6 +270,43 @@ class Client:
         """Drops a quarantine entry and its values."""
         return self._write(Request("DELETE", _path("quarantine", entry_id)), None, None, idempotency_key)
 
+    def put_file(
+        self,
+        key: str,
+        content: bytes | BinaryIO,
+        *,
+        copies: int | None = None,
+        wait: Duration | None = None,
+        idempotency_key: str | None = None,
+    ) -> FileReceipt:
+        """Streams up to 1 GiB to the node, in place of the files that it has under the key."""
+        request = _files.upload(_path("files", key), content)
+        return cast(FileReceipt, self._write(request, copies, wait, idempotency_key))
+
+    def get_file(self, key: str, out: BinaryIO, *, upload: str | None = None) -> str:
+        """Writes a file to out, checks its hash, and returns its upload. After an error, what was written is useless.
+
+        It waits for as long as the node is fetching the bytes. upload may name one of the file's conflicts.
+        """
+        request = self._waiting(Request("GET", _path("files", key), {"upload": upload}))
+        return _files.download(self._transport, request, self._retry_for, out)
+
+    def files(self, prefix: str = "") -> Iterator[File]:
+        """Yields descriptions, and fetches no bytes."""
+        return self._list("/v1/files", "files", {"prefix": prefix})
+
+    def delete_file(
+        self,
+        key: str,
+        *,
+        upload: str | None = None,
+        copies: int | None = None,
+        wait: Duration | None = None,
+        idempotency_key: str | None = None,
+    ) -> Receipt:
+        """Erases the uploads that the node has seen under the key, or only one."""
+        return self._write(Request("DELETE", _path("files", key), {"upload": upload}), copies, wait, idempotency_key)
+
     def put_index(self, name: str, prefix: str, fields: Sequence[str]) -> Index:
         """Declares an index for the whole swarm. Each node then builds it in the background."""
         body = encode({"prefix": prefix, "fields": _names(fields)})
@@ -285,6 +337,10 @@ class Client:
     def status(self) -> dict[str, Any]:
         """Describes the node."""
         return cast(dict[str, Any], self._read(Request("GET", "/v1/status")))
+
+    def fleet(self) -> Fleet:
+        """Says how every depot and leaf is. Any full node answers, and a leaf refuses."""
+        return cast(Fleet, self._read(Request("GET", "/v1/fleet")))
 
     def _patience(self) -> float:
         return math.inf if self._retry_for else 0

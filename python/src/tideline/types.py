@@ -130,3 +130,45 @@ class QuarantineEntry(TypedDict):
     final: bool
     change: NotRequired[str]
     deletes: NotRequired[bool]
+
+
+class Site(TypedDict):
+    name: str
+    kind: Literal["depot", "leaf"]
+    state: str
+    stage: NotRequired[str]
+    upstream: NotRequired[str]
+    last_heard: NotRequired[str]
+    unsent: NotRequired[int]
+    unsent_files: NotRequired[int]
+    seconds_left: NotRequired[int]
+    month_bytes: NotRequired[int]
+    forecast_bytes: NotRequired[int]
+    budget_bytes: NotRequired[int]
+    reported: NotRequired[str]
+    alarm_codes: NotRequired[list[str]]
+    holds_up: NotRequired[list[str]]
+
+
+class Fleet(TypedDict):
+    time: str
+    cut_off: bool
+    sites: list[Site]
+
+
+class File(TypedDict):
+    key: str
+    upload: str
+    sha256: str
+    size: int
+    node: str
+    time: str
+    conflicts: NotRequired[list["File"]]
+
+
+class FileReceipt(View):
+    upload: str
+    sha256: str
+    size: int
+    change: str
+    copies: NotRequired[int]

@@ -3,7 +3,7 @@
 import { redraw } from "./dom.js";
 import { parse, stringify } from "./json.js";
 
-/** A refusal by the node, with its stable code. */
+/** A refusal by the node, with its stable code, or "unanswered". */
 export class Problem extends Error {
   constructor({ code, detail }) {
     super(detail);
@@ -24,15 +24,18 @@ export const session = {
   },
 };
 
-/** Returns the text of the answer. URLs are relative, so a proxy may add a prefix. */
-export async function call(method, url, { body, timeoutMs } = {}) {
+/** Returns the text of the answer, or what read makes of that. URLs are relative, so a proxy may add a prefix. */
+export async function call(method, url, { body, timeoutMs, read = (response) => response.text() } = {}) {
+  const unanswered = (error) => {
+    throw new Problem({ code: "unanswered", detail: error.name === "TimeoutError" ? `no answer came in ${timeoutMs / 1000} s` : "the connection failed" });
+  };
   const response = await fetch(url, {
     method,
     body,
     headers: session.token ? { Authorization: `Bearer ${session.token}` } : {},
     signal: timeoutMs && AbortSignal.timeout(timeoutMs),
-  });
-  if (response.ok) return response.text();
+  }).catch(unanswered);
+  if (response.ok) return read(response).catch(unanswered);
   if (response.status === 401) {
     session.locked = true;
     redraw();
@@ -56,8 +59,13 @@ export async function getDoc(key) {
   return first?.key === key ? first : null;
 }
 
+// A home that is out of touch takes ten seconds to refuse. The largest document takes some minutes of a thin link.
+const EDIT_TIMEOUT_MS = 20_000;
+const LEAST_BYTES_PER_MS = 4;
+
 export function editDoc(edit) {
-  return call("POST", "v1/batch", { body: stringify({ edits: [edit] }) });
+  const body = stringify({ edits: [edit] });
+  return call("POST", "v1/batch", { body, timeoutMs: EDIT_TIMEOUT_MS + 1000 * Math.floor(body.length / LEAST_BYTES_PER_MS / 1000) });
 }
 
 /** Counts the quarantine entries of a key, which need have no document. */

@@ -63,9 +63,12 @@ export function documentsPage({ conflicts }) {
     redraw();
   }
 
-  async function dropDraft() {
-    if (!draft?.typedIn || (await confirm("Drop what you have typed?", `Your changes to ${brief(draft.key, 60) || "a new document"} have not been saved.`, "Drop"))) begin(null);
+  /** Puts another draft, or none, in the place of this one, unless the operator would rather keep that. */
+  async function replaceDraft(next) {
+    if (!draft?.typedIn || (await confirm("Drop what you have typed?", `Your changes to ${brief(draft.key, 60) || "a new document"} have not been saved.`, "Drop"))) begin(next);
   }
+
+  addEventListener("beforeunload", (event) => draft?.typedIn && event.preventDefault());
 
   const save = () => reading.run(async () => {
     const saved = draft;
@@ -121,7 +124,7 @@ export function documentsPage({ conflicts }) {
         h("input", { type: "search", placeholder: "Keys that start with…", "aria-label": "Key prefix", value: typed, oninput: (e) => (typed = e.target.value) }),
         h("button", { disabled: listing.busy }, listing.busy ? "Reading…" : "List"),
         !conflicts && [
-          h("button", { type: "button", onclick: () => begin(new Draft(null, typed)) }, "New"),
+          h("button", { type: "button", disabled: Boolean(draft) && reading.busy, onclick: () => replaceDraft(new Draft(null, typed)) }, "New"),
           h("input.selector", { type: "search", placeholder: 'That match, such as {"tons": {"$gt": 5}}', "aria-label": "Selector", value: selector, oninput: (e) => (selector = e.target.value) }),
           h("input.sort", { type: "search", placeholder: "Sorted by fields, with commas", "aria-label": "Sort by", value: sortBy, oninput: (e) => (sortBy = e.target.value) }),
           h("label.sort", h("input", { type: "checkbox", checked: descending, onchange: (e) => (descending = e.target.checked) }), " Descending"),
@@ -142,7 +145,7 @@ export function documentsPage({ conflicts }) {
       return h("section.card.detail",
         h("div.heading", h("h2", draft.shown ? h("code", draft.key) : "A new document")),
         reading.notice(),
-        draft.view({ busy: reading.busy, onSave: save, onCancel: () => begin(null) }));
+        draft.view({ busy: reading.busy, run: (work) => reading.run(work), onSave: save, onCancel: () => begin(null) }));
     }
     if (key === null) {
       return h("section.card.detail", h("p.empty", conflicts
@@ -171,7 +174,7 @@ export function documentsPage({ conflicts }) {
     enter(parameters, arriving) {
       if (parameters.has("prefix")) [typed, selector, sortBy] = [parameters.get("prefix"), "", ""];
       if (arriving) load(typedQuery());
-      dropDraft();
+      replaceDraft(null);
       open = { key: parameters.get("key") };
       reading.run(async () => {
         if (open.key !== null) await read(open);

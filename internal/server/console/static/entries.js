@@ -35,7 +35,10 @@ export class Listing {
 
   async #lists() {
     if (!this.ofEachDepot) return [this.query.node];
-    return JSON.parse(await call("GET", "v1/members")).members.map((member) => member.name);
+    // Of a leaf's values, only those that have lapsed are kept aside.
+    const rolls = this.query.reason === "lapsed" ? ["members", "leaves"] : ["members"];
+    const sites = await Promise.all(rolls.map(async (roll) => JSON.parse(await call("GET", `v1/${roll}`))[roll]));
+    return [...new Set(sites.flat().map((site) => site.name))];
   }
 
   /** Reads about as many more as one answer can hold. */

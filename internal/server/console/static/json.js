@@ -84,3 +84,14 @@ export function patchBetween(from, to) {
   }
   return patch;
 }
+
+/** What a merge patch makes of a value, which is left as it is. */
+export function patched(value, patch) {
+  if (!isObject(patch)) return patch;
+  const result = Object.assign(bare(), isObject(value) && value);
+  for (const [name, change] of Object.entries(patch)) {
+    if (change === null) delete result[name];
+    else result[name] = patched(result[name], change);
+  }
+  return result;
+}

@@ -6,6 +6,14 @@ import { live } from "./live.js";
 
 const MAX_ROWS = 12;
 
+// An upstream gives a sign of life every 8 s, and that takes time to come.
+const PULSE_SECONDS = 8;
+const CROSSING_SECONDS = 2;
+
+/** Reports that a leaf with a short pace has missed that, though it has yet to give up its link. */
+export const isOverdue = ({ state, leaf }) =>
+  ["current", "paced"].includes(state) && leaf?.pace_seconds <= PULSE_SECONDS && leaf.age_seconds > PULSE_SECONDS + CROSSING_SECONDS;
+
 function condition(leaf) {
   if (leaf.alarm_codes) return [0, "bad", leaf.alarm_codes.join(", ")];
   if (leaf.linked) return [1, "good", "linked here"];
@@ -38,7 +46,7 @@ export function leavesCard() {
       h("thead", h("tr", h("th", "Leaf"), h("th", "Keys"), h("th", "State"), h("th.number", "Pace"), h("th.number", "Age of view"), h("th.number", "Sent"))),
       h("tbody", live.leaves.toSorted(worstFirst).slice(0, MAX_ROWS).map(row)),
     ),
-    h("p.foot", `${count(linked)} of ${count(live.leaves.length)} linked to this node.`, live.leaves.length > MAX_ROWS && " `tideline leaves` shows them all."),
+    h("p.foot", `${count(linked)} of ${count(live.leaves.length)} linked to this node. `, h("a", { href: "#fleet?kind=leaf" }, "The fleet"), " shows where the others are."),
   );
 }
 

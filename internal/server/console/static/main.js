@@ -4,18 +4,23 @@
 import { session } from "./api.js";
 import { documentsPage } from "./documents.js";
 import { h, mount, redraw } from "./dom.js";
-import { ago, count } from "./format.js";
-import { figure, live, poll, waiting } from "./live.js";
+import { filesPage } from "./files.js";
+import { fleetPage } from "./fleet.js";
+import { ago, count, duration } from "./format.js";
+import { isOverdue } from "./leaves.js";
+import { figure, live, poll, silence, waiting } from "./live.js";
 import { outcomePage } from "./outcome.js";
 import { quarantinePage } from "./quarantine.js";
 import { swarmPage } from "./swarm.js";
 import { totalsPage } from "./totals.js";
 
-// A page has a title and a view, and may have something to fetch as it is entered.
+// A page has a title and a view, and may have something to fetch as it is entered, or to stop as it is left.
 const pages = new Map([
   ["swarm", { title: "Swarm", ...swarmPage }],
+  ["fleet", { title: "Fleet", ...fleetPage }],
   ["documents", { title: "Documents", ...documentsPage({ conflicts: false }) }],
   ["totals", { title: "Totals", ...totalsPage }],
+  ["files", { title: "Files", ...filesPage }],
   ["conflicts", { title: "Conflicts", ...documentsPage({ conflicts: true }) }],
   ["quarantine", { title: "Quarantine", ...quarantinePage }],
   ["outcome", { title: "Outcome", ...outcomePage }],
@@ -28,20 +33,21 @@ function navigate() {
   const [name, query] = location.hash.slice(1).split(/\?(.*)/);
   const before = page;
   page = pages.get(name) ?? pages.get("swarm");
+  before?.leave?.();
   page.enter?.(new URLSearchParams(query), page !== before);
   redraw();
 }
 
 function header() {
   const { status, failure } = live;
-  const state = failure ? "offline" : status?.state;
+  const doubt = failure ? "offline" : silence() ? "no answer" : status && isOverdue(status) && "overdue";
   return h("header", h("div.bar",
     h("a.brand", { href: "#swarm" }, h("img", { src: "icon.svg", alt: "" }), "Tideline"),
     h("nav", !session.locked && Array.from(pages, ([name, each]) => {
       const n = waiting(name)?.n;
       return h("a", { href: `#${name}`, "aria-current": each === page && "page" }, each.title, n > 0 && h("span.badge", count(n)));
     })),
-    status && h("div.self", h("strong", status.node), h(`span.state.${state}`, state)),
+    status && h("div.self", h("strong", status.node), h(`span.state.${failure ? "bad" : doubt ? "warn" : status.state}`, doubt || status.state)),
     session.token && !session.locked && h("button.quiet", { onclick: () => signIn("") }, "Sign out"),
   ));
 }
@@ -53,6 +59,10 @@ function warning() {
   if (failure) {
     const shown = status ? ` What you see is from ${ago((Date.now() - live.answeredAt) / 1000)}.` : "";
     return banner("bad", "This node is not answering:", `${failure}.${shown} Any other depot serves this console too.`);
+  }
+  if (silence()) return banner("warn", "This node is slow to answer.", `What you see is from ${ago(silence())}.`);
+  if (status && isOverdue(status)) {
+    return banner("warn", "This leaf's next update is overdue.", `Its view is ${duration(status.leaf.age_seconds)} old, so its link may be slow or down. It still takes writes.`);
   }
   if (!status?.stale) return null;
   if (figure("tideline_disk_failed")) return banner("bad", "This node is stale: it cannot write to its disk.", "It refuses writes, and takes in no changes from other depots.");

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { confirm, h, redraw } from "./dom.js";
-import { live, refreshMembers } from "./live.js";
+import { live, roster } from "./live.js";
 import { Task } from "./task.js";
 
 let shown; // the name of the depot whose panel is open
@@ -20,7 +20,7 @@ const action = (name, { question, effect, verb, method, path = "", done }) => as
   if (!(await confirm(question, effect, verb))) return;
   task.run(async () => {
     const answer = await call(method, `v1/members/${encodeURIComponent(name)}${path}`);
-    refreshMembers();
+    roster.hurry();
     if (answer && JSON.parse(answer).only_here) throw new Error("Only this depot has that so far, and the others still admit it. Do it again at a depot that is in touch with them.");
     return done;
   });

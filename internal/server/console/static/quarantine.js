@@ -252,7 +252,7 @@ function view() {
       h("button", { disabled: task.busy, onclick: () => load(filter.key) }, "Read again"),
     ),
     task.notice(),
-    listing?.unreached.length > 0 && h("p.notice.warn", `Some entries may be missing, since these depots’ lists could not be read: ${listing.unreached.join(", ")}.`),
+    listing?.unreached.length > 0 && h("p.notice.warn", `Some entries may be missing, since these sites’ lists could not be read: ${brief(listing.unreached.join(", "), MAX_VALUE_LENGTH)}.`),
     filter.exact && h("p.foot", "Only this key’s entries are shown, and not those of keys that start with it."),
     counts?.total > 0 && !filter.exact && countsView(),
     (matches.length > 0 || hasMore()) && bulkBar(matches),

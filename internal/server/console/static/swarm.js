@@ -4,8 +4,8 @@ import { call } from "./api.js";
 import { depots, depotsCard } from "./depots.js";
 import { confirm, h } from "./dom.js";
 import { ago, bitRate, bytes, count, duration, plural } from "./format.js";
-import { leavesCard, ownLeafCard } from "./leaves.js";
-import { figure, live, waiting } from "./live.js";
+import { isOverdue, leavesCard, ownLeafCard } from "./leaves.js";
+import { figure, live, roster, waiting } from "./live.js";
 import { plotsCard } from "./plots.js";
 import { Task } from "./task.js";
 import { trafficCard } from "./traffic.js";
@@ -14,7 +14,7 @@ import { zonesCard } from "./zones.js";
 
 const OLD_COUNT_SECONDS = 30; // a count older than this says so
 
-function verdict(tag, attributes, label, tone, value, detail) {
+export function verdict(tag, attributes, label, tone, value, detail) {
   return h(`${tag}.card.verdict.${tone}`, attributes, h("h3", label), h("div.figure", value), h("p.muted", detail));
 }
 
@@ -22,14 +22,15 @@ function depotsVerdict(all) {
   const members = all.filter((d) => !d.removed);
   const behind = members.filter((d) => d.condition !== "current");
   const detail = behind.length > 2 ? `${count(behind.length)} are behind or offline` : behind.map((d) => `${d.name} is ${d.condition}`).join(", ");
-  return verdict("div", {}, "Depots current", behind.length > 0 ? "warn" : "good",
+  return verdict("div", {}, "Depots current", behind.length > 0 ? "warn" : members.length > 0 ? "good" : "muted",
     [count(members.length - behind.length), h("small", ` of ${count(members.length)}`)],
     members.length === 0 ? "The roster has yet to arrive" : detail || "Nobody is behind");
 }
 
 function ageVerdict(leaf) {
-  const detail = { current: "It is current", paced: "It keeps to its pace", offline: "It has no upstream that is current" }[live.status.state];
-  return verdict("div", {}, "Age of this view", ["current", "paced"].includes(live.status.state) ? "good" : "warn",
+  const state = isOverdue(live.status) ? "overdue" : live.status.state;
+  const detail = { current: "It is current", paced: "It keeps to its pace", overdue: "Its next update is overdue", offline: "It has no upstream that is current" }[state];
+  return verdict("div", {}, "Age of this view", ["current", "paced"].includes(state) ? "good" : "warn",
     leaf.as_of ? duration(leaf.age_seconds) : "–", detail ?? "It is catching up");
 }
 
@@ -60,14 +61,16 @@ const phases = {
 };
 
 function rejoinCard(rejoin) {
-  const measured = rejoin.ranges_total > 0;
+  const { number } = rejoin.target;
+  const title = number === 0 ? "Looking for the swarm" : number === live.status.epoch.number ? "Catching up" : `On the way to epoch ${number}`;
+  const hasRanges = rejoin.ranges_total > 0; // a leaf's update has none
   const fact = (name, value) => h("div", h("dt", name), h("dd", value));
   return h("section.card.rejoin",
-    h("div.heading", h("h2", rejoin.target.number > 0 ? `On the way to epoch ${rejoin.target.number}` : "Looking for the swarm"), h("span.muted", phases[rejoin.phase] ?? rejoin.phase)),
-    measured && [
-      h("progress", { max: rejoin.ranges_total, value: rejoin.ranges_done }),
+    h("div.heading", h("h2", title), h("span.muted", phases[rejoin.phase] ?? rejoin.phase)),
+    (hasRanges || rejoin.bytes > 0) && [
+      hasRanges && h("progress", { max: rejoin.ranges_total, value: rejoin.ranges_done }),
       h("dl",
-        fact("Key ranges", `${count(rejoin.ranges_done)} of ${count(rejoin.ranges_total)}`),
+        hasRanges && fact("Key ranges", `${count(rejoin.ranges_done)} of ${count(rejoin.ranges_total)}`),
         fact("Fetched", bytes(rejoin.bytes)),
         fact("Rate", bitRate(rejoin.bytes_per_second)),
         fact("Time left", rejoin.seconds_left > 0 ? `about ${duration(Math.max(rejoin.seconds_left, 1))}` : "–"),
@@ -125,6 +128,7 @@ export const swarmPage = {
     const all = depots();
     const { leaf, rejoin } = live.status;
     return h("div.swarm",
+      roster.overdue > 0 && !live.failure && h("p.notice.warn", `The lists of depots, leaves and rules are from ${ago(roster.overdue)}.`),
       h("div.verdicts",
         leaf ? ageVerdict(leaf) : depotsVerdict(all),
         unsharedVerdict(),

@@ -18,6 +18,7 @@ package column
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
@@ -63,6 +64,14 @@ func AppendAll(out []byte, cols []Writer, how func(col int) Method, phrases *Phr
 		}
 	}
 	return out
+}
+
+// Skip passes over a set of columns.
+func Skip(in *wire.Reader) {
+	for range bits.OnesCount64(in.Uvarint()) {
+		in.Uvarint()
+		in.Text()
+	}
 }
 
 // Readers holds the columns that [AppendAll] wrote, in memory that serves one

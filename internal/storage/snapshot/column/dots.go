@@ -21,7 +21,7 @@ const (
 	noChange               // all is zero
 	zeroWriter             // a fold
 	favouriteWriter        // see [Dots]
-	otherWriter            // plus the high bits of its position
+	otherWriter            // plus the high bits of its rank
 
 	// otherWriterBits keeps the table of that column small.
 	otherWriterBits = 5
@@ -57,8 +57,9 @@ const (
 //     there are few of those, and the ends of the change's epoch may stand in.
 type Dots struct {
 	writers  []writerState  // by position
+	ranked   []uint32       // their positions, by rank
 	seen     []*writerState // those that have samples
-	lowBits  int            // of a position, beneath those that otherWriter carries
+	lowBits  int            // of a rank, beneath those that otherWriter carries
 	recent   Recent
 	pool     writerState       // the samples of all writers, if there are recent cuts
 	spans    [RecentCuts]span  // by age
@@ -86,6 +87,7 @@ type Recent struct {
 
 type writerState struct {
 	position uint32
+	rank     uint32
 	cut      clock.Seq
 	samples  []sample // the first maxSamples seen, nearest to the cut first
 	lastTime int64
@@ -111,11 +113,12 @@ func (s *span) widen(time int64) {
 	s.first, s.last = min(s.first, time), max(s.last, time)
 }
 
-// NewDots takes the cut of each writer by position, starting with the fold's 0.
-func NewDots(cuts []clock.Seq, recent Recent) *Dots {
-	d := &Dots{writers: make([]writerState, len(cuts)), lowBits: max(bits.Len(uint(len(cuts)-1))-otherWriterBits, 0), recent: recent}
-	for i, cut := range cuts {
-		d.writers[i] = writerState{position: uint32(i), cut: cut}
+// NewDots takes the cut of each writer by position, starting with the fold's 0. Ranked has every position.
+// Only the high bits of a rank are compressed, so writers that are about as busy should be together there.
+func NewDots(cuts []clock.Seq, ranked []uint32, recent Recent) *Dots {
+	d := &Dots{writers: make([]writerState, len(cuts)), ranked: ranked, lowBits: max(bits.Len(uint(len(cuts)-1))-otherWriterBits, 0), recent: recent}
+	for rank, i := range ranked {
+		d.writers[i] = writerState{position: i, rank: uint32(rank), cut: cuts[i]}
 	}
 	d.Reset()
 	return d
@@ -128,7 +131,7 @@ func (d *Dots) Reset() {
 		w.samples = w.samples[:0]
 		w.lastTime = 0
 	}
-	*d = Dots{writers: d.writers, seen: d.seen[:0], lowBits: d.lowBits, recent: d.recent, pool: writerState{samples: d.pool.samples[:0]}, favourite: &d.writers[0]}
+	*d = Dots{writers: d.writers, ranked: d.ranked, seen: d.seen[:0], lowBits: d.lowBits, recent: d.recent, pool: writerState{samples: d.pool.samples[:0]}, favourite: &d.writers[0]}
 }
 
 // Put codes a change that the epoch numbered stamp folded, into codes and the
@@ -147,8 +150,8 @@ func (d *Dots) Put(codes *Writer, cols []Writer, bits *BitWriter, c Change, stam
 	case w == d.favourite:
 		codes.Byte(favouriteWriter)
 	default:
-		codes.Byte(otherWriter + byte(c.Writer>>d.lowBits))
-		bits.Bits(uint64(c.Writer), d.lowBits)
+		codes.Byte(otherWriter + byte(w.rank>>d.lowBits))
+		bits.Bits(uint64(w.rank), d.lowBits)
 	}
 	cols = cols[d.pair(w):]
 	age, isRecent := d.ageOf(stamp)
@@ -179,8 +182,8 @@ func (d *Dots) Get(codes *wire.Reader, cols []wire.Reader, bits *BitReader, stam
 	case favouriteWriter:
 		w = d.favourite
 	default:
-		position := uint64(code-otherWriter)<<d.lowBits | bits.Bits(d.lowBits)
-		w = &d.writers[min(position, uint64(len(d.writers)-1))]
+		rank := uint64(code-otherWriter)<<d.lowBits | bits.Bits(d.lowBits)
+		w = &d.writers[d.ranked[min(rank, uint64(len(d.ranked)-1))]]
 	}
 	cols = cols[d.pair(w):]
 	c := Change{Writer: w.position}

@@ -2,12 +2,20 @@ package column
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 )
+
+func inOrder(writers int) (ranked []uint32) {
+	for i := range writers {
+		ranked = append(ranked, uint32(i))
+	}
+	return ranked
+}
 
 // The two ends have coded different things before, as a source and a receiver have.
 func TestChangesComeBackWhateverWasCodedBefore(t *testing.T) {
@@ -26,7 +34,9 @@ func TestChangesComeBackWhateverWasCodedBefore(t *testing.T) {
 			changes = append(changes, [][]Change{{c}, {c, c}, {{}}}[random.IntN(3)]...)
 		}
 
-		source := NewDots(cuts, recent)
+		ranked := inOrder(len(cuts))
+		random.Shuffle(len(ranked), reflect.Swapper(ranked))
+		source := NewDots(cuts, ranked, recent)
 		var cols []Writer
 		for _, some := range [][]Change{changes[100:], changes} {
 			var bits BitWriter
@@ -40,7 +50,7 @@ func TestChangesComeBackWhateverWasCodedBefore(t *testing.T) {
 
 		var in Readers
 		in.Read(wire.NewReader(string(AppendAll(nil, cols, func(int) Method { return Entropy }, nil))), 1<<20, nil)
-		receiver, bits := NewDots(cuts, recent), in.Bits(bitColumn)
+		receiver, bits := NewDots(cuts, ranked, recent), in.Bits(bitColumn)
 		for i, want := range changes {
 			if got := receiver.Get(&in.Cols[codeColumn], in.Cols[:], &bits, uint64(i%3)); got != want {
 				t.Fatalf("seed %d: change %d came back as %v, want %v", seed, i, got, want)
@@ -57,7 +67,7 @@ func TestAnEpochsCutMakesNoOrderOfChangesDearer(t *testing.T) {
 	random, cuts := rand.New(rand.NewPCG(1, 0)), []clock.Seq{0, cut}
 	size := func(seqs []int, recent Recent) int {
 		var bits BitWriter
-		dots, cols := NewDots(cuts, recent), make([]Writer, DotColumns+1)
+		dots, cols := NewDots(cuts, inOrder(len(cuts)), recent), make([]Writer, DotColumns+1)
 		for _, seq := range seqs {
 			dots.Put(&cols[DotColumns], cols, &bits, Change{1, clock.Seq(seq), int64(20 * seq)}, 5)
 		}
@@ -100,7 +110,7 @@ func TestManyWritersTimesAreGuessedFromOneAnothers(t *testing.T) {
 			recent.Cuts = slices.Insert(recent.Cuts, 0, cut)
 		}
 		var bits BitWriter
-		dots, cols := NewDots(recent.Cuts[0], recent), make([]Writer, DotColumns+1)
+		dots, cols := NewDots(recent.Cuts[0], inOrder(writers+1), recent), make([]Writer, DotColumns+1)
 		for range changes {
 			w, age := 1+random.IntN(writers), random.IntN(epochs)
 			seq := recent.Cuts[age][w] - clock.Seq(random.Uint64N(uint64(recent.Cuts[age][w]-recent.Cuts[age+1][w])))

@@ -1,0 +1,98 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
+	"github.com/tidewater-freight/tideline/internal/base/vfs"
+	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
+)
+
+// age gives a new swarm's folder the past of the made-up sites: their writers, the introductions of those, and a cut for each hour.
+// They have changed no document. It makes one epoch of it all, with the code that this program was built from.
+func (s *Scenario) age(ctx context.Context, dir string) (err error) {
+	if s.Writers == 0 || s.AgeDays == 0 {
+		return nil
+	}
+	disk, _, err := vfs.OS(dir)
+	if err != nil {
+		return err
+	}
+	st, err := store.Open(ctx, store.Config{
+		FS: disk, Name: s.nameOf(0), Writer: clock.WriterID(rand.Uint64()), Now: time.Now, Wall: time.Now, Log: slog.New(slog.DiscardHandler),
+		Applied: func([]crdt.Span) {}, Superseded: func([]store.Superseded) error { return nil },
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, st.Close()) }()
+	id, parent := st.Epoch()
+	cuts, spans, err := s.past(parent.Cuts.Encoded(parent.Cuts.Len()), len(parent.Cut))
+	if err == nil {
+		parent.Cuts, err = crdt.DecodeCuts(cuts) // as if each hour had been an epoch
+	}
+	if err == nil {
+		err = st.Apply(spans)
+	}
+	if err == nil {
+		id, err = st.Fold(ctx, id, epoch.Plan{Cut: st.Clock(), Voters: parent.Voters, Time: time.Now().UnixMilli(), Format: parent.Format})
+	}
+	if err != nil {
+		return err
+	}
+	snap, err := st.Shelf().Open(id)
+	if err == nil {
+		err = st.Adopt(snap)
+	}
+	if err != nil {
+		return err
+	}
+	st.Swap(snap)
+	return st.Checkpoint(ctx)
+}
+
+// past adds a step for each hour to the encoding of some cuts, which have so many writers: see docs/formats/snapshot.md. It also returns each new writer's changes.
+func (s *Scenario) past(first string, ended int) (cuts string, spans []crdt.Span, err error) {
+	const hoursPerStart = 30 * 24
+	encoded, random := []byte(first), rand.New(rand.NewPCG(s.Seed, 0))
+	for hour := range 24 * s.AgeDays {
+		if hour%hoursPerStart != 0 {
+			encoded = append(encoded, 0)
+		} else {
+			encoded = wire.AppendUvarint(encoded, uint64(s.Writers))
+			for site := range s.Writers {
+				span, err := introduction(clock.WriterID(random.Uint64()|1), fmt.Sprint("past-", site))
+				if err != nil {
+					return "", nil, err
+				}
+				encoded, spans = wire.AppendUint64(encoded, uint64(span.Writer)), append(spans, span)
+			}
+		}
+		busy := spans[len(spans)-s.Writers:]
+		encoded = wire.AppendUvarint(append(encoded, 0), uint64(ended+len(spans)-len(busy)-1))
+		for i := range busy {
+			by := 1 + uint64((0.5+random.Float64())*s.Rate*3600)
+			encoded, busy[i].To = wire.AppendUvarint(encoded, by), busy[i].To+clock.Seq(by)
+		}
+	}
+	return string(encoded), spans, nil
+}
+
+func introduction(w clock.WriterID, name string) (crdt.Span, error) {
+	key, doc := view.Introduction(w, name)
+	entries, err := crdt.Import(doc, clock.Dot{Writer: w, Seq: 1}, time.Now().UnixMilli())
+	var rows []byte
+	for i := range entries {
+		rows = crdt.AppendRow(rows, key, &entries[i])
+	}
+	return crdt.Span{Writer: w, Rows: string(rows)}, err
+}

@@ -1,0 +1,139 @@
+package fleet
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tidewater-freight/tideline/api"
+)
+
+// A document has about 300 bytes. Its site sets the status and its office the order, and both add to the moves.
+type document struct {
+	Status int    `json:"status"`
+	Order  int    `json:"order"`
+	Moves  int    `json:"moves"`
+	Seal   string `json:"seal"`
+	Note   string `json:"note"`
+}
+
+func prefixOf(site int) string   { return fmt.Sprintf("site/%05d/", site) }
+func keyOf(site, doc int) string { return fmt.Sprintf("%s%06d", prefixOf(site), doc) }
+
+// markPrefixOf starts the keys that show whose writes have arrived. The marks of one name lie together, so that they are quick to count.
+func markPrefixOf(name string) string     { return "mark/" + name + "/" }
+func markOf(name string, site int) string { return fmt.Sprintf("%s%05d/", markPrefixOf(name), site) }
+
+// markNames are all that a ship's share must allow.
+var markNames = []string{"hour", "backlog", "moved", "end"}
+
+var words = []string{"crane", "berth", "pallet", "reefer", "customs", "manifest", "tide", "pilot", "ballast", "hatch", "draught", "cargo"}
+
+func (s *Scenario) firstDocument(site, doc int) document {
+	random := rand.New(rand.NewPCG(s.Seed, uint64(site)<<32|uint64(doc)))
+	d := document{Seal: fmt.Sprintf("%016x%08x", random.Uint64(), random.Uint32())}
+	for len(d.Note) < 220 {
+		d.Note += words[random.IntN(len(words))] + " "
+	}
+	return d
+}
+
+// writeImport gives every site's documents, as tideline init takes them.
+func (s *Scenario) writeImport(to io.Writer) error {
+	out := bufio.NewWriter(to)
+	lines := json.NewEncoder(out)
+	for site := range s.sites() {
+		for doc := range s.Docs {
+			if err := lines.Encode(map[string]any{"key": keyOf(site, doc), "doc": s.firstDocument(site, doc)}); err != nil {
+				return err
+			}
+		}
+	}
+	return out.Flush()
+}
+
+// A stream is the edits that one node makes of one site's documents. They follow from the seed, so an audit needs only their number.
+type stream struct {
+	Site     int
+	IsOffice bool
+	Made     int
+}
+
+// officeShare is how much of a site's rate is its office's.
+const officeShare = 0.1
+
+func (s *Scenario) rateOf(st *stream) float64 {
+	if st.IsOffice {
+		return s.Rate * officeShare
+	}
+	return s.Rate * (1 - officeShare)
+}
+
+// effect is that of some edits on one document. Set is zero if none of them has set its field.
+type effect struct{ set, added int }
+
+// effects is the net effect of a stream's edits from one up to another. A document's chance falls as its rank rises, and three edits in ten increment.
+func (s *Scenario) effects(st *stream, from, to int) map[int]effect {
+	all, source := map[int]effect{}, new(rand.PCG)
+	random, id := rand.New(source), uint64(2*st.Site)
+	if st.IsOffice {
+		id++
+	}
+	for n := from; n < to; n++ {
+		source.Seed(^s.Seed+id<<40, uint64(n)*0x9e3779b97f4a7c15)
+		rank := min(int(math.Pow(float64(s.Docs+1), random.Float64()))-1, s.Docs-1)
+		doc := (rank*7919 + st.Site) % s.Docs
+		e := all[doc]
+		if random.IntN(10) < 3 {
+			e.added += 1 + random.IntN(9)
+		} else {
+			e.set = 1 + random.IntN(999_999)
+		}
+		all[doc] = e
+	}
+	return all
+}
+
+func (s *Scenario) editsOf(st *stream, from, to int) (edits []api.Edit) {
+	all, field := s.effects(st, from, to), "status"
+	if st.IsOffice {
+		field = "order"
+	}
+	for _, doc := range slices.Sorted(maps.Keys(all)) {
+		if e := all[doc]; e.set != 0 {
+			edits = append(edits, api.Edit{Op: api.Patch, Key: keyOf(st.Site, doc), Doc: fmt.Appendf(nil, `{%q:%d}`, field, e.set)})
+		}
+		if e := all[doc]; e.added != 0 {
+			edits = append(edits, api.Edit{Op: api.Increment, Key: keyOf(st.Site, doc), Doc: fmt.Appendf(nil, `{"moves":%d}`, e.added)})
+		}
+	}
+	return edits
+}
+
+// netChangeBytes is the size of those edits' net effect, with its keys, compressed.
+func (s *Scenario) netChangeBytes(st *stream, from, to int) int {
+	var text []byte
+	for _, e := range s.editsOf(st, from, to) {
+		text = append(append(text, e.Key...), e.Doc...)
+	}
+	return len(zstd.EncodeTo(nil, text))
+}
+
+// expected returns a site's documents, given how many edits it and its office have made.
+func (s *Scenario) expected(site, own, office int) []document {
+	docs := make([]document, s.Docs)
+	owns, offices := s.effects(&stream{Site: site}, 0, own), s.effects(&stream{Site: site, IsOffice: true}, 0, office)
+	for doc := range docs {
+		d := s.firstDocument(site, doc)
+		d.Status, d.Order, d.Moves = owns[doc].set, offices[doc].set, owns[doc].added+offices[doc].added
+		docs[doc] = d
+	}
+	return docs
+}
