@@ -7,7 +7,7 @@
 // it, and to note which places it has. No key is looked up, and no row is spelt out.
 //
 // Only plain edits of short values go this way. Package codec packs the rest of a run beside them.
-// docs/formats/runs.md has the format, and journal 195 the reasons.
+// docs/formats/in-place.md has the format, and journal 195 the reasons.
 package inplace
 
 import (

@@ -187,7 +187,7 @@ func (h *Homecoming) send(c *call, s *shipment, p *parcel) {
 			}
 			return
 		}
-		h.cfg.Log.Debug("a folder did not take a slice", "peer", to.Name, "error", err)
+		h.cfg.Log.Debug("a worker did not take a slice", "peer", to.Name, "error", err)
 		p.retryAt = h.host.Now().Add(retryAfter)
 		p.tryNext(h.host.Now())
 	})

@@ -104,7 +104,7 @@ func (h *Homecoming) tendJoin(j *joining, now time.Time) {
 	}
 	for _, q := range slices.Concat(j.inquiries, j.unconfirmed) {
 		if !j.isSettled(q) && !h.pursue(j, q, now) {
-			h.fail(j.call, fmt.Errorf("too few folders of shard %d agree: %w", q.Shard, j.teams[q.Shard].lastError))
+			h.fail(j.call, fmt.Errorf("too few workers of shard %d agree: %w", q.Shard, j.teams[q.Shard].lastError))
 			return
 		}
 	}
@@ -146,7 +146,7 @@ func (h *Homecoming) step(j *joining) {
 			h.pulse(j.call, h.host.Now())
 			h.cfg.Log.Info("joined a homecoming's shards", "epoch", id, "took", h.since(j.began), "bytes_taken", bytes, "last_step", h.since(began))
 		default:
-			h.cfg.Log.Info("asking a homecoming's folders", "epoch", h.facts.Parent, "questions", len(questions), "first_shard", questions[0].Shard,
+			h.cfg.Log.Info("asking a homecoming's workers", "epoch", h.facts.Parent, "questions", len(questions), "first_shard", questions[0].Shard,
 				"bytes_taken", bytes, "took", h.since(began))
 			for _, q := range questions {
 				j.inquiries = append(j.inquiries, &inquiry{Question: q})
@@ -243,7 +243,7 @@ func (h *Homecoming) dropOut(j *joining, q *inquiry, folder direct.Depot, err er
 		return
 	}
 	t := &j.teams[q.Shard]
-	h.cfg.Log.Info("a folder has dropped out of a homecoming", "peer", folder.Name, "shard", q.Shard, "error", err)
+	h.cfg.Log.Info("a worker has dropped out of a homecoming", "peer", folder.Name, "shard", q.Shard, "error", err)
 	if errors.Is(err, direct.ErrUnreachable) && slices.Contains(t.able, folder) {
 		t.silent = append(t.silent, folder)
 	}

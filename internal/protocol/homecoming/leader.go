@@ -120,7 +120,7 @@ func (h *Homecoming) call(g *gathering, now time.Time) bool {
 	h.pulse(c, now)
 	h.stats.Calls++
 	h.cfg.Log.Info("calling a homecoming", "epoch", h.facts.Parent, "offers", len(offers.standing), "rows", offers.rows,
-		"shards", c.shards.Count(), "folders", len(c.folders), "general", general)
+		"shards", c.shards.Count(), "workers", len(c.folders), "general", general)
 	return true
 }
 

@@ -57,7 +57,7 @@ func (h *Homecoming) ShareOut(value paxos.ValueID, voters int) {
 	h.post(c)
 	h.pulse(c, now)
 	h.post(&draft{call: c.id, value: value})
-	h.cfg.Log.Info("sharing out a slow fold", "epoch", h.facts.Parent, "slow", slow, "shards", c.shards.Count(), "folders", len(c.folders))
+	h.cfg.Log.Info("sharing out a slow fold", "epoch", h.facts.Parent, "slow", slow, "shards", c.shards.Count(), "workers", len(c.folders))
 	h.startJoin(g, value, plan)
 	h.leader.sharedOut = value
 }

@@ -114,7 +114,7 @@ func (out sink) epochs(status api.Status, stats replica.Stats) {
 	out.counter("tideline_homecoming_steps_total", steps, float64(stats.Homecoming.Bundles), "step", "handed_in")
 	out.counter("tideline_homecoming_steps_total", steps, float64(stats.Homecoming.Shards), "step", "folded")
 	out.counter("tideline_homecoming_steps_total", steps, float64(stats.Homecoming.FellBack), "step", "fell_back")
-	out.counter("tideline_homecoming_disagreements_total", "Folders whose shard differed from two others', in homecomings that this node led.", float64(stats.Homecoming.Disagreements))
+	out.counter("tideline_homecoming_disagreements_total", "Workers whose shard differed from two others', in homecomings that this node led.", float64(stats.Homecoming.Disagreements))
 	out.gauge("tideline_last_fold_seconds", "How long the last fold took.", stats.LastFold.Seconds())
 	out.counter("tideline_swaps_total", "Swaps to a new or repaired snapshot.", float64(stats.Swaps))
 	out.gauge("tideline_last_swap_pause_seconds", "How long the last swap held up writers.", stats.LastSwapPause.Seconds())

@@ -146,7 +146,7 @@ func Imports(shards Shards, surveys []string) (imports []string, err error) {
 		r := wire.NewReader(encoded)
 		s := survey{r.Uint64(), r.Bool(), r.Text(), r.Text()}
 		if all = append(all, s); r.Done() != nil || s.divided != all[0].divided {
-			return nil, errors.New("the shards' folders have slices of different bundles")
+			return nil, errors.New("the shards' workers have slices of different bundles")
 		}
 		crossing.WriteString(s.crossing)
 		waiting.WriteString(s.waiting)
