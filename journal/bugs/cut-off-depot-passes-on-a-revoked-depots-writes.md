@@ -1,4 +1,4 @@
-# A depot that has yet to hear of a revocation passes on what the revoked depot writes
+# A stolen depot can still write through any depot that has not yet heard that it was shut out
 
 **Status:** open
 

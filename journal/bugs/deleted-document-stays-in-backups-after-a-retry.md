@@ -1,4 +1,4 @@
-# A deleted document's key stays in every new backup for good, if a quarantine entry of it was ever retried
+# A deleted document's key stays in new backups for good, if a write to it once lost a race and was restored
 
 **Status:** open
 

@@ -1,4 +1,4 @@
-# A put that raced a delete is listed without its unchanged values, if its node never returns, or in a few rare orders of restarts and writes
+# When a put races a delete, the fields that it left unchanged are lost if its depot never returns, and in a few rarer cases
 
 **Status:** open
 

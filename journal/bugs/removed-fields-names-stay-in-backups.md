@@ -1,4 +1,4 @@
-# The name of a removed counter or claimed field stays in new backups for as long as its document lives
+# The name of a removed counter, or of a removed field that was written with a condition, stays in new backups while its document lives
 
 **Status:** open
 

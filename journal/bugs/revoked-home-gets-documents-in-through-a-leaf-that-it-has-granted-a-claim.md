@@ -1,4 +1,4 @@
-# A revoked home gets documents into the swarm through a leaf, if it has granted a write for that leaf's client
+# A stolen depot that was shut out can still get documents in through a leaf, if that leaf writes to its keys
 
 **Status:** open
 

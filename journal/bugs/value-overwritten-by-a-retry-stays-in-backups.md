@@ -1,4 +1,4 @@
-# A value that two depots had retried stays in new backups, if only another retry has overwritten it
+# An overwritten value can stay in new backups, if two depots had both restored it after it lost a race
 
 **Status:** open
 

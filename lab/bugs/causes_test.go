@@ -11,39 +11,21 @@ import (
 type cause struct {
 	heading string
 	advice  string   // who is exposed, and what to do. It must hold for all of the bugs
+	kind    string   // if set, it has every bug of that kind
 	bugs    []string // by name. Those that have been fixed are passed over
 }
 
 var causes = []cause{
 	{
-		heading: "Stale depots",
-		advice: "A depot that is cut off goes by what it has heard. " +
-			"Run the sink beside a well-connected depot, and have a Redis client ask `TIDELINE.VIEW`.",
-		bugs: []string{
-			"sink-deletes-a-renewed-holds-row-in-a-short-outage",
-			"sink-deletes-a-renewed-hold-at-a-stale-older-depot",
-			"sink-deletes-a-row-for-a-move-that-loses",
-			"redis-reply-does-not-name-its-view",
-		},
+		heading: "Lost data",
+		advice:  "Take backups, and bring an absent depot back before you give up its disk.",
+		kind:    "lost data",
 	},
 	{
-		heading: "Revocations that are not heard",
-		advice: "A depot that has been shut out can still get documents in through another node. " +
-			"Stop the stolen machine if you can, and look at what it has written since.",
-		bugs: []string{
-			"cut-off-depot-passes-on-a-revoked-depots-writes",
-			"revoked-depots-documents-get-in-through-a-leaf-that-edits-one",
-		},
-	},
-	{
-		heading: "Erased data that stays",
-		advice:  "Deleted values, the names of removed fields or expired keys stay on disks and in new backups, though no read shows them.",
-		bugs: []string{
-			"deleted-document-stays-in-backups-after-a-retry",
-			"overwritten-value-stays-in-backups-after-two-retries",
-			"removed-fields-names-stay-in-backups",
-			"expired-keys-travel-though-nothing-changed",
-		},
+		heading: "Security",
+		advice: "Stop a stolen machine if you can, and look at what it has written since. " +
+			"Do not put what must be erased into keys or the names of fields.",
+		kind: "security",
 	},
 	{
 		heading: "Documents that grow",
@@ -51,36 +33,32 @@ var causes = []cause{
 			"One that is very busy, or that many depots add to, gets slow and needs more memory. " +
 			"To be rid of the marks, delete it and put it again.",
 		bugs: []string{
-			"spent-claims-stall-a-cut-off-depots-busy-totals",
 			"busy-document-must-fit-in-memory-after-a-restart",
 			"lost-claims-and-claimed-members-slow-a-document",
 			"renewals-get-ever-slower-beside-increments-with-a-ttl",
 			"removed-counters-and-claims-stay-for-ever",
 			"merged-document-needs-unbounded-memory",
 			"crashes-leave-totals-in-counters",
+			"restart-judges-every-undecided-claim-before-it-answers",
 		},
 	},
 	{
 		heading: "Large returns and thin links",
 		advice:  "These cost bytes or time, and most can miss the 60 s to converge.",
 		bugs: []string{
-			"another-depots-backlog-keeps-a-new-disk-shut",
-			"link-never-recovers-behind-a-576-byte-tunnel",
 			"backlog-of-claims-takes-over-60-s-to-converge",
 			"deleted-documents-travel-though-nothing-changed",
-			"homecoming-stalls-when-a-stayer-is-cut-off",
-			"many-small-shards-outlast-the-minute",
-			"overloaded-swarm-does-not-compact",
 			"scattered-writes-take-three-floors-to-converge",
 			"steady-writes-outrun-a-thin-uplink",
-			"return-waits-40-s-before-its-homecoming",
-			"site-of-two-on-a-thin-uplink-holds-up-every-epoch",
 			"thin-link-slows-a-geostationary-swarm",
+			"expired-keys-travel-though-nothing-changed",
+			"healthy-depot-is-stale-beside-a-thin-uplink",
+			"long-queues-on-every-link-make-a-large-swarm-stale",
 		},
 	},
 	{
 		heading: "Claims, deadlines and retries that race",
-		advice: "Each takes writes to one key at depots that are out of touch. " +
+		advice: "Most take writes to one key at depots that are out of touch. " +
 			"A write is then quarantined needlessly, stands when it should fall, or is listed wrongly. " +
 			"Read the document and the entry before you retry it.",
 		bugs: []string{
@@ -95,85 +73,48 @@ var causes = []cause{
 			"claim-outlasts-a-batch-that-lost-stood-and-lost-again",
 			"batches-fall-with-an-earlier-delete-of-their-key",
 			"summed-increments-that-lose-are-on-no-depots-list",
-			"fold-changes-an-empty-documents-version",
-			"compaction-gives-an-empty-expired-entry-a-ttl",
-			"move-to-format-10-drops-an-empty-expired-entry",
-			"epoch-lists-an-empty-entry-for-a-retry-whose-twin-was-overwritten",
 			"removed-increment-shows-in-place-of-a-slow-clocks-set",
 			"set-misses-an-increment-that-a-racing-put-took-from-a-deleted-document",
-			"epoch-brings-back-a-removed-increment-after-a-lost-delete",
-			"epoch-brings-back-an-increment-that-a-retried-set-had-taken",
 			"withdrawal-takes-a-final-entry-off-the-list",
 			"epoch-overrules-the-discard-of-a-lost-claim",
 			"expired-hold-ousts-an-edit-after-a-lost-batch",
 			"write-to-an-expired-key-revives-a-lost-batch",
-		},
-	},
-	{
-		heading: "Late grants after a take-over",
-		advice:  "The quarantine entry does not say all that the old home did. Compare it with the document, and make the change by hand.",
-		bugs: []string{
-			"late-removal-of-a-field-is-in-no-list",
-			"retry-of-a-late-increment-erases-the-successors-increments",
-			"late-confirmation-of-a-hold-still-expires-after-its-retry",
-		},
-	},
-	{
-		heading: "Lapsed and superseded values",
-		advice:  "Look at each entry before you retry it, and do not retry by filter.",
-		bugs: []string{
-			"cancelled-booking-is-listed-as-lapsed-once-its-key-is-reused",
-			"restart-after-a-homecoming-leaves-overwritten-values-listed",
 			"lapsed-counter-cannot-be-retried-until-an-epoch",
-		},
-	},
-	{
-		heading: "Repeats after a lost disk",
-		advice:  "A replaced disk has forgotten its idempotency keys. Stop a depot's clients before you replace it.",
-		bugs: []string{
-			"client-counts-twice-at-a-new-disk-that-has-restarted",
-			"go-client-on-a-used-connection-counts-twice-after-a-lost-disk",
-		},
-	},
-	{
-		heading: "The commands",
-		advice:  "Keep the source file or folder until you have checked the result.",
-		bugs: []string{
-			"csv-import-stores-totals-after-its-own-advice",
-			"csv-import-files-a-second-tables-cells-under-the-firsts-names",
-			"export-through-a-pipe-commands-the-terminal",
-			"verify-passes-a-missing-permit",
-			"verify-passes-a-missing-spool",
-			"refound-beyond-tells-a-later-survivor-that-it-has-forked",
-			"carry-over-doubles-a-lapsed-counter-that-both-sides-retried",
+			"two-depots-retries-by-filter-bring-back-a-removed-value",
+			"claim-is-refused-once-a-defended-creation-has-lost",
+			"compaction-drops-the-empty-entry-of-a-retry-that-fell-and-stood-again",
+			"compaction-drops-the-expired-entry-of-a-write-that-took-a-deadline-away",
+			"depot-does-not-show-its-own-claim-while-a-lost-batch-waits",
+			"late-edit-of-a-released-claim-is-listed-as-deleted",
+			"overwritten-value-still-shows-at-a-lagging-depot-if-six-depots-write-the-field",
+			"retry-of-a-second-lost-put-brings-back-a-counters-object-empty",
+			"withdrawn-member-stays-hidden-once-the-value-that-beat-it-is-replaced",
 		},
 	},
 	{
 		heading: "Wrong clocks",
-		advice: "A document can expire early. " +
-			"Its values are then listed as lapsed. " +
-			"Keep every depot's clock set.",
+		advice:  "A hold can end early or late, and one that ends early can be granted again. Keep every depot's clock set.",
 		bugs: []string{
 			"clock-error-below-a-round-trip-shortens-a-ttl",
-		},
-	},
-	{
-		heading: "Leaves",
-		advice:  "Each takes a leaf with urgent prefixes, or with only some of the keys.",
-		bugs: []string{
-			"wider-feed-ends-without-an-earlier-urgent-write",
-			"partial-leaf-refuses-its-edit-of-a-dead-upstreams-document",
-			"token-list-at-a-partial-leaf-is-empty",
+			"hold-ends-early-when-a-third-depot-breaks-a-tie-with-a-slow-clock",
+			"home-whose-clock-stood-still-grants-its-live-holds-again-when-its-link-returns",
+			"others-grant-the-live-holds-of-a-depot-whose-clock-stood-still-as-it-returns",
+			"new-holds-last-minutes-too-long-after-two-clock-errors-are-put-right",
+			"put-over-a-shown-hold-loses-as-a-slow-clock-is-mended",
+			"two-slow-boots-make-right-depots-show-expired-holds",
 		},
 	},
 	{
 		heading: "Failing disks",
-		advice:  "Each takes damage to every copy of a write at its depot, or a restart while the disk is full or takes no writes.",
+		advice:  "Each takes a disk that is damaged or full.",
 		bugs: []string{
 			"feed-cursor-from-a-failing-disk-dies-at-restart",
 			"given-up-write-that-raced-nothing-is-quarantined",
 			"lost-delete-lists-part-of-a-batch",
-			"alarm-does-not-count-writes-that-damage-took",
+			"damaged-depot-denies-a-zone-write-that-it-had-acknowledged",
+			"digest-misses-an-orphan-whose-creation-is-given-up",
+			"verify-misses-a-lost-file-after-a-crash",
+			"verify-passes-a-missing-spool",
 		},
 	},
 	{
@@ -181,8 +122,18 @@ var causes = []cause{
 		advice: "In a small swarm, compaction can stop until an operator acts. " +
 			"Remove a lost depot at once, and see [the runbook](runbooks/no-quorum.md).",
 		bugs: []string{
-			"silent-newcomer-gets-a-seat",
-			"sole-voter-on-a-copy-cannot-compact",
+			"newcomer-lost-before-its-seat-stops-compaction",
+			"merely-restarted-voter-and-lost-newcomers-stay-stale",
+			"restarted-sole-voter-waits-for-a-member-with-no-vote",
+		},
+	},
+	{
+		heading: "Older releases",
+		advice:  "Finish an upgrade before you use its new features.",
+		bugs: []string{
+			"unheard-batch-of-an-older-release-is-torn-by-a-zone",
+			"rule-does-not-wait-for-a-site-that-went-back-a-release",
+			"write-after-a-retry-is-refused-during-the-upgrade-from-format-8",
 		},
 	},
 }
@@ -198,7 +149,7 @@ func causeOf(b Bug) cause {
 		return limits
 	}
 	for _, c := range causes {
-		if slices.Contains(c.bugs, b.Name) {
+		if c.kind == b.Kind || slices.Contains(c.bugs, b.Name) {
 			return c
 		}
 	}
