@@ -253,3 +253,19 @@ Each is one run on a busy machine, and its build was not recorded.
 
 - With 500,000 quarantine entries on three local nodes, a page of 1,000 took 11 ms, a count 3 to 4 s, and a retry or discard by filter did about 10,000 a second.
 - Moving from a build before 0.2.0, 300,000 documents (411 MB) took 12 s to export and 18 s to import.
+
+## Against earlier releases
+
+This is `freight` on one 32-core VM, with a tenth of the documents, the rate and the links' speed. The builds took turns, three times each, and the newer one's benchmark judged both. Every audit was clean.
+
+    tideline-lab bench rejoin --binary … --depots … --age 2 --margin 4s --moment 0.5 --seed 35650
+
+| Depots; floor | Build | Seconds to converge | A write, p99.9 ms | A read, p99.9 ms |
+|---|---|---|---|---|
+| 60; 9.9 s | `450e2491` | 26.2, 25.7, 24.8 | **79, 129, 107** | 35, **62,** 38 |
+| | `b0d07492` | 20.0, 18.4, 20.5 | **141, 112, 262** | 44, 35, **218** |
+| 6; 9.2 s | 0.1.0 (`967ae79`) | 38.8, 44.8, 44.2 | **316, 112, 79** | 35, 12, 10 |
+| | `c443af46` | 13.4, 13.2, 12.7 | 13, 13, 12 | 6, 8, 6 |
+
+Six nodes have a core each. Sixty saturate the machine, and there **the newer build's writes waited longer** in two pairs of three. We do not know why.
+Among 30 to 36 depots, `fb6c73ab` and `d0455164` [return as fast as release 0.4.0](950-old-against-new-on-one-machine.md) on `freight`, and with hubs on both workloads. With hubs they miss twice the floor.

@@ -21,6 +21,29 @@ At 50,000 documents on a shared machine, in processor time, the sink went from 1
 
 The targets were set when SQLite's export took 1.5 s on a busy machine. Here it takes 0.74, so by this measure the old export was 20 times as slow, and not 13.
 
+## 10,000 documents
+
+This is one run on a machine that was busy, so go by the ratios.
+
+| | Tideline | Peer | Times as slow |
+|---|---|---|--:|
+| The first 20 of a sort | 3.3 ms | PostgreSQL 1.5 ms | 2.2 |
+| Totals | 38 ms | PostgreSQL 57 ms | 0.7 |
+| A query with no index | 27 ms | PostgreSQL 7.1 ms | 3.8 |
+| … when every document has been edited since the epoch | 34 ms | PostgreSQL 5.8 ms | 5.9 |
+| Building an index | 0.10 s | PostgreSQL 0.09 s | 1.2 |
+| Counting a rule's violations | 0.05 s | | |
+| The SQLite sink's first pass | 0.81 s | SQLite 0.34 s | 2.4 |
+| `export` | 0.34 s | SQLite 0.16 s | 2.1 |
+| The feed's first pass | 0.38 s | SQLite 0.16 s | 2.4 |
+| `init --import` | 1.8 s | SQLite 0.34 s | 5.3 |
+| `import` | 2.3 s | PostgreSQL 0.28 s | 8.3 |
+| Reads a second, and their p99 | 6,400; 23 ms | PostgreSQL 12,800; 6.9 ms | 2.0; 3.4 |
+| Durable patches a second | 2,800 | etcd 2,400 | 0.9 |
+| Disk writes a day, from a minute at one write a second. The target of 1 GB is **missed** | 3.0 GB | etcd 2.9 GB | 1.0 |
+
+With documents of 20 bytes, the sink took 8.3 s for 300,000 and 81 s for 3 million, on that machine. The benchmark does not make that run.
+
 ## What each change gained
 
 These are from single profiles of 50,000 documents on a busy machine, in seconds of processor.

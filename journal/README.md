@@ -4,7 +4,7 @@ This is the record of how Tideline came to be as it is. Each entry gives a probl
 Every entry opens with its status and a summary. Its figures are from the day of writing, often from one run on a busy machine; [the results page](../docs/results.md) has the present ones.
 
 Tideline was designed twice. The first design (entries 1 to 51, 54, 59 and 60, up to commit `d43f095`) was fast and right while each depot kept to its own keys. When depots competed for keys it lost acknowledged claims,
-and some returns took minutes. The second design replaced its merge and its bulk transfer. [ARCHITECTURE.md](../ARCHITECTURE.md) describes the result, and is the best thing to read first.
+and some returns took minutes. The second design replaced its merge and its bulk transfer, and has since been pushed to 600 real nodes. [ARCHITECTURE.md](../ARCHITECTURE.md) describes the result, and is the best thing to read first.
 
 ## The twelve key decisions
 
@@ -12,9 +12,11 @@ Where a losing option was built, the commit that holds it is named. The others l
 
 1. **Only the net change travels** ([entry 1](01-the-job.md)). When 200 depots return after three hours, sending each the whole snapshot would take 6 minutes, and sending the missed history 10.
    The links can carry the net change in 7 to 27 s, though a whole return takes longer. So every node must be able to build each epoch for itself, and a change must mean the same on every epoch.
+   A fold stamps its epoch's number on what it changes, so a node can serve the difference from an epoch of any age, with no tombstones and no old snapshots ([entry 5](05-difference-without-tombstones.md)).
 
 2. **Every change is stored when it arrives, and what shows is derived** ([entry 65](65-the-merge.md)). Plain edits merge as a CRDT. Conditional writes are replayed as small transactions, in one agreed order.
    The first merge (`d43f095`) held changes back behind a timer instead. It lost claims, and once kept an unrelated write waiting for 38 s, where this one takes 0.1.
+   A smaller merge [would end few bugs](146-a-smaller-merge.md), so the rules stayed, and [the judge of claims](730-the-flat-judge.md) was made three to five times as fast.
 
 3. **A value that loses a race stays with its own depot** ([entry 66](66-beaten-values-go-home.md)). Keeping every beaten value on every depot made a backlog of 221 MB in a prototype, of which 43 MB mattered.
    Letting a fold drop them would send the fewest bytes, but could lose a write. So the depot that wrote a value lists it first, and then withdraws it.
@@ -23,27 +25,27 @@ Where a losing option was built, the commit that holds it is named. The others l
 4. **Every node folds for itself, and Paxos chooses the hash** ([entry 8](08-agreement.md)). No snapshot crosses a link in a normal compaction: at 600 voters, agreeing on an epoch cost each depot 183 KB in simulation.
    Voting on the cut and not the hash would let one faulty fold fork the swarm.
 
-5. **The overlay is a log-structured tree of our own** ([entry 3](03-overlay-engine.md)). It takes 1.24 µs for a change, against 3.19 for Pebble (`f74142b`), and is ready to swap epochs in 0.2 ms, against 1.4 s or more.
-   What decided it is that each layer knows which changes it holds.
+5. **The storage engine is our own.** The overlay takes 1.24 µs for a change, against 3.19 for Pebble (`f74142b`), and each of its layers knows which changes it holds ([entry 3](03-overlay-engine.md)).
+   A snapshot keeps edited fields apart from the rest, so rebuilding 4 GB takes about 3 s of a core, where the first layout (`4fd42a3`) took 33 (entries [4](04-snapshot-layout.md) and [71](71-cells.md)).
+   A write is in two files before it is acknowledged, since with one (`d43f095`) a single bad block cost an offline depot 2,701 of its 3,000 writes ([entry 52](52-two-copies-and-an-inventory.md)).
 
-6. **A snapshot keeps what changes apart from what does not** (entries [4](04-snapshot-layout.md) and [71](71-cells.md)). Short values lie apart from long ones, and edited fields apart from both.
-   Rebuilding 4 GB after three hours away took 33 s of a core in the first layout (`4fd42a3`), 6.3 s in the second, and about 3 s with edited fields apart.
-   A rebuild now also stores only what differs in each changed part, and so writes a third as many bytes ([entry 110](110-patches.md)).
+6. **Live changes follow a tree for each writer, and bulk data comes from all neighbours at once** ([entry 75](75-one-scheduler.md)). Flooding would need seven times the uplink.
+   [One sender](670-one-sender.md) paces all bulk data, where there were seven, and [one table](660-one-plan-for-a-return.md) says what each stage of a return may send. [No transfer begins again](870-nothing-begins-again.md) after an outage or a restart.
 
-7. **A difference needs no tombstones** ([entry 5](05-difference-without-tombstones.md)). A fold stamps its epoch's number on what it changes, and on the survivor next to what it removes.
-   So a node can serve the difference from an epoch of any age, keeping only the newest snapshot. Keeping old snapshots to compare would cost gigabytes for each.
+7. **A large return is folded once, for everybody** ([entry 216](216-the-homecoming.md)). When 200 depots return and they write one another's keys, each of 600 nodes would take in 52 million rows.
+   Instead a few nodes fold each range of keys, and all fetch the result. Among 60 depots that took 59 s, where sending the backlogs took 88 ([entry 305](305-the-homecoming-by-default.md)).
 
-8. **Live changes follow a tree for each writer, and bulk data comes from all neighbours at once** ([entry 75](75-one-scheduler.md)). Flooding would need seven times the uplink.
-   With one source for each piece (`d43f095`), a backlog of 10 MB reached 40 simulated nodes in 40 s. Now it takes 9.
+8. **A field that many depots write is kept as a table, with a row for each** ([entry 640](640-busy-documents.md)). Its history grows with the square of its writers until the next fold, and walking that for every request filled 600 cores.
+   Sixty depots hid this, and later [hid two more faults](961-where-a-stayers-core-went.md). So a change is now judged [among 600 writers](641-one-node-under-live-traffic.md).
 
-9. **Links are TLS over TCP, with BBR** ([entry 10](10-transport.md)). With 1% loss and a 60 ms round trip, one connection carried 91 Mbit/s with BBR, 1.7 with Linux's default, and 2.6 with QUIC.
-   BBR can underrate a link after a burst, so a node that is told its uplink's speed restarts it regularly ([entry 101](101-what-holds-a-hub-back.md)).
+9. **A final answer comes from one writer** ([entry 221](221-homes.md)). A claim is provisional until an epoch holds it. So the keys of a zone are written by one depot alone, which checks each condition itself.
+   The merge is unchanged, and other nodes spent about 15 times less on such a write than on a claim.
 
-10. **A depot that can only dial out is a full member** ([entry 80](80-hubs-and-dial-only-depots.md)). With 3 reachable nodes among 40, the first design (`d43f095`) left 11 to 15 depots with no neighbour.
-    Now any node that can be dialled becomes a hub, and nobody is turned away.
+10. **Links are TLS over TCP with BBR, and a depot need only dial out.** With 1% loss and a 60 ms round trip, one connection carried 91 Mbit/s with BBR, 1.7 with Linux's default, and 2.6 with QUIC ([entry 10](10-transport.md)).
+    Any node that can be dialled becomes a hub. With 3 such nodes among 40, the first design (`d43f095`) left 11 to 15 depots with no neighbour ([entry 80](80-hubs-and-dial-only-depots.md)).
 
-11. **A write is in two files before it is acknowledged** ([entry 52](52-two-copies-and-an-inventory.md)). With one (`d43f095`), a single bad block cost an offline depot 2,701 of its 3,000 writes. Now it costs none.
-    The price is that a lone client's writes are a quarter slower.
+11. **A ship stays outside the mesh, and pulls the net change at its own pace** ([entry 270](270-leaves.md)). At a pace of a minute, that cut a month's 1,250 GB to 139.
+    One that has only some keys is told the verdicts on claims. Judging them itself went wrong in 157 histories of 300, and being told in none of 1,500 ([entry 275](275-extracts.md)).
 
 12. **The promises are checked three ways, and two of them know nothing of the code.** A simulator crashes whole replicas at every step ([entry 13](13-bugs-found-by-simulation.md)). A model of the documented rules judges their answers ([entry 65](65-the-merge.md)).
     And a black-box check records what real nodes tell their clients under faults ([entry 14](14-black-box-check.md)). Each has found wrong answers that the others had missed.
@@ -188,7 +190,7 @@ Some numbers were never used.
 | 120 | [The baseline](120-the-baseline.md) | the first design under every workload and outage | a record |
 | 122 | [The third check from outside](122-the-third-check.md) | every promise checked on slow links, behind hubs and under overload | a record |
 
-### Format 9
+### Releases 0.3.0 and 0.4.0, and their fixes
 
 | | Entry |
 |--:|---|
@@ -237,8 +239,6 @@ Some numbers were never used.
 | 221 | [A final answer comes from one writer](221-homes.md) |
 | 222 | [A zone names a disk, and not a depot](222-which-disk-is-the-home.md) |
 | 223 | [A grant in one round trip](223-a-grant-in-one-round-trip.md) |
-| 380 | [A zone's grants show in one order](380-a-zones-grants-show-in-one-order.md) |
-| 381 | [A witness outside the disk](381-a-witness-outside-the-disk.md) |
 | 225 | [Three wrong answers, and two ways to lose a superseded value](225-the-last-wrong-answers.md) |
 | 229 | [Zones are checked from outside, with a lost disk as two steps of the history](229-zones-checked-from-outside.md) |
 | 230 | [The outside check after homes, short sums, runs in place, spent claims and the homecoming](230-the-check-after-homes.md) |
@@ -283,8 +283,6 @@ Some numbers were never used.
 | 295 | [Signatures that come by slow links](295-signatures-by-slow-links.md) |
 | 301 | [Leads, second readings, and the open bugs' labels](301-leads-and-second-readings.md) |
 | 305 | [The homecoming by default](305-the-homecoming-by-default.md) |
-| 370 | [A value that was kept aside is retried as a quarantine entry is](370-one-retry.md) |
-| 371 | [A list knows that it lacks what an epoch has just taken](371-a-list-knows-that-it-is-short.md) |
 | 310 | [Checking claims in bulk, key by key](310-claims-in-bulk.md) |
 | 315 | [What `scatter` costs a node](315-what-scatter-costs.md) |
 | 316 | [The limits of a fold and a rebuild](316-the-limits-of-a-fold-and-a-rebuild.md) |
@@ -301,6 +299,10 @@ Some numbers were never used.
 | 351 | [An epoch's time and its cut](351-an-epochs-time-and-its-cut.md) |
 | 360 | [What a claim rests on](360-what-a-claim-rests-on.md) |
 | 361 | [What may come back](361-what-may-come-back.md) |
+| 370 | [A value that was kept aside is retried as a quarantine entry is](370-one-retry.md) |
+| 371 | [A list knows that it lacks what an epoch has just taken](371-a-list-knows-that-it-is-short.md) |
+| 380 | [A zone's grants show in one order](380-a-zones-grants-show-in-one-order.md) |
+| 381 | [A witness outside the disk](381-a-witness-outside-the-disk.md) |
 | 390 | [A leaf and a revocation](390-a-leaf-and-a-revocation.md) |
 | 391 | [A partial leaf's pledges](391-a-partial-leafs-pledges.md) |
 | 392 | [A lane keeps its store](392-a-lane-keeps-its-store.md) |
@@ -312,6 +314,14 @@ Some numbers were never used.
 | 413 | [The last two records of clients, and why CI failed now and then](413-the-last-records-and-a-refused-run.md) |
 | 414 | [Why CI failed again, on a commit that had passed it](414-why-ci-failed-again.md) |
 | 450 | [A grace for time that may never have passed](450-a-grace-for-time-in-doubt.md) |
+| 500 | [A row that comes back](500-a-row-that-comes-back.md) |
+| 530 | [A fresh sample of the simulator](530-a-fresh-sample-of-the-simulator.md) |
+| 535 | [A node that cannot judge the time takes it, and the grace, from a neighbour that can](535-a-node-takes-its-time-and-its-grace-from-others.md) |
+
+### Release 0.5.0
+
+| | Entry |
+|--:|---|
 | 600 | [A CI that overlaps its steps, and isolates its tests](600-a-dependable-ci.md) |
 | 610 | [Why the scenario `deadlines` kept failing](610-why-deadlines-kept-failing.md) |
 | 620 | [Completing a put that raced a delete](620-completing-a-put.md) |
@@ -355,12 +365,6 @@ Some numbers were never used.
 | 781 | [A client for Python](781-a-python-client.md) |
 | 782 | [How long a watcher rests](782-how-long-a-watcher-rests.md) |
 | 790 | [Shared keys and claims on 600 nodes](790-shared-keys-and-claims-on-600-nodes.md) |
-| 860 | [Waiting less for memory in the judge](860-waiting-less-for-memory.md) |
-| 861 | [Saving the verdicts, for a fold and a restart](861-saving-the-verdicts.md) |
-| 870 | [Nothing begins again](870-nothing-begins-again.md) |
-| 871 | [An opening](871-an-opening.md) |
-| 872 | [Finding the rate, and sounding a path](872-finding-the-rate.md) |
-| 873 | [The comparison again, and what round trips rule out](873-the-comparison-again.md) |
 | 800 | [Playing locks, leases, queues and bookings against real nodes](800-playing-locks.md) |
 | 810 | [Testing slow folds, the new coder and the log's end from outside](810-testing-folds-and-the-coder-from-outside.md) |
 | 820 | [What a redraw of 9,600 histories showed](820-what-a-redraw-showed.md) |
@@ -374,6 +378,12 @@ Some numbers were never used.
 | 850 | [Pins that emptied the tail](850-pins-that-emptied-the-tail.md) |
 | 851 | [Catching up comes first](851-catching-up-comes-first.md) |
 | 852 | [Carrying runs before the swap](852-carrying-runs.md) |
+| 860 | [Waiting less for memory in the judge](860-waiting-less-for-memory.md) |
+| 861 | [Saving the verdicts, for a fold and a restart](861-saving-the-verdicts.md) |
+| 870 | [Nothing begins again](870-nothing-begins-again.md) |
+| 871 | [An opening](871-an-opening.md) |
+| 872 | [Finding the rate, and sounding a path](872-finding-the-rate.md) |
+| 873 | [The comparison again, and what round trips rule out](873-the-comparison-again.md) |
 | 880 | [Sealing old cuts, and holding the index once](880-sealing-old-cuts.md) |
 | 881 | [A partial leaf knows few writers](881-a-leaf-knows-few-writers.md) |
 | 882 | [What an absent site may need](882-what-an-absent-site-may-need.md) |

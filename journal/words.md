@@ -24,6 +24,7 @@ This page has the rest. Entries 1 to 51 keep the words that the first design use
 | seal | the hash of a document's long values | value hash |
 | splint, mark (in the log) | parity for the last write, and the note that it was synced | parity frame, sync marker |
 | ledger | a node's extra copy of its own writes | own-writes log |
+| folder (in a homecoming) | a node that folds one shard | worker |
 | respite | putting off flushes during a storm | gone ([entry 74](74-deferred-flushes.md)) |
 | roll call | how a node learns that a majority is in reach | quorum lease |
 
@@ -31,6 +32,9 @@ This page has the rest. Entries 1 to 51 keep the words that the first design use
 
 | | |
 |---|---|
+| `450e2491`, `f4a07a2b`, `507aa630` | the commits of releases 0.2.0, 0.3.0 and 0.4.0. That of 0.1.0 is `967ae79` |
+| abridged, annex, crowd, docket, clearing, epitaph, rebuttal, restatement, twins | parts of the merge, which [its page](../docs/formats/merge.md) explains |
+| absentee, custodian, extract, lane, proof, spare | parts of the protocols, which [their page](../docs/formats/protocols.md) explains |
 | backlog | the writes that a depot made while it was cut off |
 | candidate | a snapshot that has been proposed as the next epoch, and is not yet committed |
 | difference | what turns one snapshot into a later one. To apply it is to *rebuild* |
