@@ -36,9 +36,11 @@ This page has the rest. Entries 1 to 51 keep the words that the first design use
 | abridged, annex, crowd, docket, clearing, epitaph, rebuttal, restatement, twins | parts of the merge, which [its page](../docs/formats/merge.md) explains |
 | absentee, custodian, extract, lane, proof, spare | parts of the protocols, which [their page](../docs/formats/protocols.md) explains |
 | backlog | the writes that a depot made while it was cut off |
+| backer | an edit that keeps a document standing though its creation falls |
 | candidate | a snapshot that has been proposed as the next epoch, and is not yet committed |
 | difference | what turns one snapshot into a later one. To apply it is to *rebuild* |
 | history, seed | one random run of the simulator, and the number that it replays from |
+| ledger (of a replay) | the working memory in which claims are judged |
 | loop, job | the one thread that runs a node's protocols, and background work beside it |
 | manifest | the list of a snapshot's key ranges and their hashes |
 | memtable, flush | the overlay's newest part, in memory, and writing it to a table on disk |
@@ -48,6 +50,8 @@ This page has the rest. Entries 1 to 51 keep the words that the first design use
 | rot | bits that change on a disk |
 | storm | many depots returning at once |
 | tail | the recent changes that a node keeps in memory for its neighbours |
+| watershed | the point in a site's writes from which it has enforced a rule |
+| witness | a file in the machine's memory, which shows that a disk is the one that its node last ran on |
 
 ## Commands and folders
 
