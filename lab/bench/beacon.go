@@ -252,7 +252,7 @@ func (h *heldLags) hold(writtenMs int64, phase Phase, lag time.Duration, r *Reco
 
 func (h *heldLags) count(r *Record) {
 	for i, lag := range h.lags {
-		r.Waits[h.phases[i]][Lag].add(lag)
+		r.Waits[h.phases[i]][Lag].Add(lag)
 	}
 	h.phases, h.lags = h.phases[:0], h.lags[:0]
 }

@@ -17,7 +17,8 @@ const (
 // A Histogram counts waits by bucket. Those of separate machines add up exactly.
 type Histogram map[int]int64
 
-func (h *Histogram) add(wait time.Duration) {
+// Add counts one.
+func (h *Histogram) Add(wait time.Duration) {
 	decades := math.Log10(float64(max(wait, leastWait)) / float64(leastWait))
 	h.addTo(int(math.Ceil(decades*bucketsPerDecade-1e-9)), 1)
 }
@@ -29,15 +30,16 @@ func (h *Histogram) addTo(bucket int, n int64) {
 	(*h)[bucket] += n
 }
 
-func (h *Histogram) merge(other Histogram) {
+// Merge counts all of another's.
+func (h *Histogram) Merge(other Histogram) {
 	for bucket, n := range other {
 		h.addTo(bucket, n)
 	}
 }
 
-// quantile returns, in milliseconds, a wait that the share q did not exceed.
+// Quantile returns, in milliseconds, a wait that the share q did not exceed.
 // It rounds up to the bucket's edge, and is 0 if nothing was counted.
-func (h Histogram) quantile(q float64) float64 {
+func (h Histogram) Quantile(q float64) float64 {
 	var count int64
 	for _, n := range h {
 		count += n

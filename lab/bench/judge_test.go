@@ -133,8 +133,8 @@ func TestWaitsAreJudgedWhereThereAreNoBatches(t *testing.T) {
 		t.Errorf("the rates are %v", got)
 	}
 	s := newStory()
-	s[0].Waits[Return][Write].add(time.Second)
-	s[1].Waits[Return][Write].add(5 * time.Millisecond)
+	s[0].Waits[Return][Write].Add(time.Second)
+	s[1].Waits[Return][Write].Add(5 * time.Millisecond)
 	if got := newResult(scenario, s).Worst().WriteP999; got != 5 {
 		t.Errorf("a write's p99.9 is %v ms, want 5", got)
 	}
@@ -175,12 +175,12 @@ func TestTheHistogramTellsFiftyFromFiftyTwo(t *testing.T) {
 	for wait, want := range map[time.Duration]float64{50 * time.Millisecond: 50, 52 * time.Millisecond: 52.356} {
 		var h, other Histogram
 		for range 998 {
-			h.add(time.Millisecond)
+			h.Add(time.Millisecond)
 		}
-		other.add(wait)
-		other.add(time.Minute)
-		h.merge(other)
-		if got := h.quantile(0.999); got != want {
+		other.Add(wait)
+		other.Add(time.Minute)
+		h.Merge(other)
+		if got := h.Quantile(0.999); got != want {
 			t.Errorf("p99.9 is %v ms, want %v", got, want)
 		}
 	}

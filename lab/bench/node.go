@@ -187,3 +187,20 @@ func (d *depot) saveProfile(path, suffix string) {
 		fmt.Fprintf(d.Progress, "%s: no %s: %v\n", nameOf(d.index), path, err)
 	}
 }
+
+// KeepTo holds the node to some processors.
+func (p *Process) KeepTo(cpus []int) error { return keepTo(p.Pid, cpus) }
+
+// ShareOut parts this process's processors among some nodes, which need so many each, and keeps the process to the rest.
+// If that would leave it under a quarter, it parts nothing, and each gets nil.
+func ShareOut(needs []int) (parts [][]int, all []int, err error) {
+	all, err = allowedCPUs()
+	rest, parts := all, make([][]int, len(needs))
+	for i, need := range needs {
+		if err != nil || 4*(len(rest)-need) < len(all) {
+			return make([][]int, len(needs)), all, err
+		}
+		parts[i], rest = rest[:need], rest[need:]
+	}
+	return parts, all, keepTo(os.Getpid(), rest)
+}

@@ -97,7 +97,7 @@ func (d *depot) waited(due time.Time, kind RequestKind) {
 	wait := time.Since(due)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.record.Waits[d.phase][kind].add(wait)
+	d.record.Waits[d.phase][kind].Add(wait)
 	if kind == Read || kind == Write {
 		d.longestWait = max(d.longestWait, wait)
 	}

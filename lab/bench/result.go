@@ -203,12 +203,12 @@ func (j *judge) side(from, to int) Side {
 			w, judged := record.Waits[phase], !j.Scenario.takesBatches(depot)
 			for kind := range requestKinds {
 				if judged || kind == Batch || kind == Lag {
-					waits[phase][kind].merge(w[kind])
+					waits[phase][kind].Merge(w[kind])
 				}
 			}
-			longest[phase] = max(longest[phase], w[Read].quantile(1), w[Write].quantile(1), w[Scan].quantile(1), w[Batch].quantile(1))
+			longest[phase] = max(longest[phase], w[Read].Quantile(1), w[Write].Quantile(1), w[Scan].Quantile(1), w[Batch].Quantile(1))
 			if judged {
-				oneNode[phase] = max(oneNode[phase], w[Read].quantile(0.999), w[Write].quantile(0.999))
+				oneNode[phase] = max(oneNode[phase], w[Read].Quantile(0.999), w[Write].Quantile(0.999))
 			}
 		}
 	}
@@ -217,9 +217,9 @@ func (j *judge) side(from, to int) Side {
 	for phase := Played; phase <= After; phase++ {
 		w := waits[phase]
 		side.Phases = append(side.Phases, Guard{
-			Phase: phase, MemoryBytes: memory[phase], LagP99: w[Lag].quantile(0.99),
-			ReadP999: w[Read].quantile(0.999), WriteP999: w[Write].quantile(0.999),
-			ScanP999: w[Scan].quantile(0.999), BatchP999: w[Batch].quantile(0.999),
+			Phase: phase, MemoryBytes: memory[phase], LagP99: w[Lag].Quantile(0.99),
+			ReadP999: w[Read].Quantile(0.999), WriteP999: w[Write].Quantile(0.999),
+			ScanP999: w[Scan].Quantile(0.999), BatchP999: w[Batch].Quantile(0.999),
 			OneNodeP999: oneNode[phase], Longest: longest[phase],
 		})
 	}

@@ -171,8 +171,8 @@ func (j *judge) waitsOf(kind RequestKind) Waits {
 	var all Histogram
 	for depot, record := range j.records {
 		if !j.Scenario.takesBatches(depot) {
-			all.merge(record.Waits[Return][kind])
+			all.Merge(record.Waits[Return][kind])
 		}
 	}
-	return Waits{all.quantile(0.5), all.quantile(0.99)}
+	return Waits{all.Quantile(0.5), all.Quantile(0.99)}
 }

@@ -54,10 +54,10 @@ func twentyNodes(end second) (Scenario, map[int]*Record) {
 func TestTheTableHasThePhasesAndTheShares(t *testing.T) {
 	scenario, records := twentyNodes(second{})
 	for range 99 {
-		records[3].Waits[Return][Write].add(5 * time.Millisecond)
+		records[3].Waits[Return][Write].Add(5 * time.Millisecond)
 	}
-	records[4].Waits[Return][Write].add(500 * time.Millisecond)
-	records[5].Waits[Return][Write].add(500 * time.Millisecond)
+	records[4].Waits[Return][Write].Add(500 * time.Millisecond)
+	records[5].Waits[Return][Write].Add(500 * time.Millisecond)
 	w := newResult(scenario, records).Where
 	if want := (Finish{"have everything", 20, 10.9, 11.7, 20}); w.All != want {
 		t.Errorf("got %v, want %v", w.All, want)

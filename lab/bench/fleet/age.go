@@ -2,41 +2,25 @@ package fleet
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
-	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// age gives a new swarm's folder the past of the made-up sites: their writers, the introductions of those, and a cut for each hour.
-// They have changed no document. It makes one epoch of it all, with the code that this program was built from.
-func (s *Scenario) age(ctx context.Context, dir string) (err error) {
+// age gives a new swarm the past of the made-up sites: their writers, the introductions of those, and a cut for each hour.
+// They have changed no document. It makes one epoch of it all.
+func (s *Scenario) age(ctx context.Context, st *store.Store, now time.Time) error {
 	if s.Writers == 0 || s.AgeDays == 0 {
 		return nil
 	}
-	disk, _, err := vfs.OS(dir)
-	if err != nil {
-		return err
-	}
-	st, err := store.Open(ctx, store.Config{
-		FS: disk, Name: s.nameOf(0), Writer: clock.WriterID(rand.Uint64()), Now: time.Now, Wall: time.Now, Log: slog.New(slog.DiscardHandler),
-		Applied: func([]crdt.Span) {}, Superseded: func([]store.Superseded) error { return nil },
-	})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, st.Close()) }()
 	id, parent := st.Epoch()
-	cuts, spans, err := s.past(parent.Cuts.Encoded(parent.Cuts.Len()), len(parent.Cut))
+	cuts, spans, err := s.past(parent.Cuts.Encoded(parent.Cuts.Len()), len(parent.Cut), now)
 	if err == nil {
 		parent.Cuts, err = crdt.DecodeCuts(cuts) // as if each hour had been an epoch
 	}
@@ -44,24 +28,20 @@ func (s *Scenario) age(ctx context.Context, dir string) (err error) {
 		err = st.Apply(spans)
 	}
 	if err == nil {
-		id, err = st.Fold(ctx, id, epoch.Plan{Cut: st.Clock(), Voters: parent.Voters, Time: time.Now().UnixMilli(), Format: parent.Format})
+		id, err = st.Fold(ctx, id, nextPlan(st, now))
 	}
 	if err != nil {
 		return err
 	}
 	snap, err := st.Shelf().Open(id)
-	if err == nil {
-		err = st.Adopt(snap)
-	}
 	if err != nil {
 		return err
 	}
-	st.Swap(snap)
-	return st.Checkpoint(ctx)
+	return moveTo(ctx, st, snap)
 }
 
 // past adds a step for each hour to the encoding of some cuts, which have so many writers: see docs/formats/snapshot.md. It also returns each new writer's changes.
-func (s *Scenario) past(first string, ended int) (cuts string, spans []crdt.Span, err error) {
+func (s *Scenario) past(first string, ended int, now time.Time) (cuts string, spans []crdt.Span, err error) {
 	const hoursPerStart = 30 * 24
 	encoded, random := []byte(first), rand.New(rand.NewPCG(s.Seed, 0))
 	for hour := range 24 * s.AgeDays {
@@ -70,7 +50,7 @@ func (s *Scenario) past(first string, ended int) (cuts string, spans []crdt.Span
 		} else {
 			encoded = wire.AppendUvarint(encoded, uint64(s.Writers))
 			for site := range s.Writers {
-				span, err := introduction(clock.WriterID(random.Uint64()|1), fmt.Sprint("past-", site))
+				span, err := introduction(clock.WriterID(random.Uint64()|1), fmt.Sprint("past-", site), now)
 				if err != nil {
 					return "", nil, err
 				}
@@ -87,9 +67,9 @@ func (s *Scenario) past(first string, ended int) (cuts string, spans []crdt.Span
 	return string(encoded), spans, nil
 }
 
-func introduction(w clock.WriterID, name string) (crdt.Span, error) {
+func introduction(w clock.WriterID, name string, now time.Time) (crdt.Span, error) {
 	key, doc := view.Introduction(w, name)
-	entries, err := crdt.Import(doc, clock.Dot{Writer: w, Seq: 1}, time.Now().UnixMilli())
+	entries, err := crdt.Import(doc, clock.Dot{Writer: w, Seq: 1}, now.UnixMilli())
 	var rows []byte
 	for i := range entries {
 		rows = crdt.AppendRow(rows, key, &entries[i])

@@ -22,12 +22,18 @@ type Scenario struct {
 	// Docs is how many documents each site owns, and Rate how many edits of them are made in a second.
 	Docs int
 	Rate float64
+	// IdleSites have documents, but no node and no edits. They give a small fleet a large one's snapshot.
+	IdleSites int
 	// The swarm has the past of so many made-up sites, which have been busy for AgeDays and restarted every 30.
 	Writers, AgeDays int
 	Hours            int // of the outage
 	ShipLink         string
+	// HubCores and DepotCores are what each has to itself under the live load, if its machine has enough.
+	HubCores, DepotCores int
 	// Margin is how long the load runs before the heal, and Patience bounds each wait.
 	Margin, Patience time.Duration
+	// The run ends by Deadline, unless that is zero. WindUp of it is kept for the last compaction and the audit, and as much for the return.
+	Deadline, WindUp time.Duration
 }
 
 // Machine says how this one takes part.
@@ -38,7 +44,11 @@ type Machine struct {
 	Binary     string
 	// DataDir is an empty folder for the nodes' data, and OutDir gets their logs.
 	DataDir, OutDir string
-	Progress        io.Writer
+	// ImportsDir, if set, keeps the first epoch for later runs. It must be on the same disk as DataDir.
+	ImportsDir string
+	// Profile saves the processor's profiles of one node of each kind.
+	Profile  bool
+	Progress io.Writer
 }
 
 // ShipLinks are those that a ship may have.
@@ -49,10 +59,12 @@ var ShipLinks = map[string]link.Shape{
 
 func (s *Scenario) validate(machines int) error {
 	switch _, isLink := ShipLinks[s.ShipLink]; {
-	case s.Hubs < 3 || s.Depots < 0 || s.Ships < 3 || s.sites() > 60_000:
+	case s.Hubs < 3 || s.Depots < 0 || s.Ships < 3 || s.IdleSites < 0 || s.sites()+s.IdleSites > 60_000:
 		return errors.New("a fleet needs at least 3 hubs and 3 ships, and has at most 60,000 sites")
 	case s.Docs < 1 || s.Rate <= 0 || s.Hours < 1 || s.Writers < 0 || s.AgeDays < 0 || s.Patience <= 0:
 		return errors.New("the documents, the rate, the hours and the patience must be positive, and the age not negative")
+	case s.HubCores < 1 || s.DepotCores < 1 || s.Deadline != 0 && (s.WindUp <= 0 || s.Deadline <= 2*s.WindUp):
+		return errors.New("each full node needs a core, and a deadline must be over twice the wind-up")
 	case !isLink:
 		return fmt.Errorf("a ship's link is leo, geo or fallback, and not %q", s.ShipLink)
 	case machines > s.sites():
@@ -81,6 +93,44 @@ func (s *Scenario) kindOf(site int) kind {
 func (s *Scenario) nameOf(site int) string { return fmt.Sprintf("%s-%04d", s.kindOf(site), site) }
 
 func (s *Scenario) isAway(site int) bool { return site >= s.Hubs && (site-s.Hubs)%3 == 2 }
+
+// A group is the sites of one kind that stay, or those that return.
+type group struct {
+	kind
+	isAway bool
+}
+
+var groups = []group{{hub, false}, {depot, true}, {depot, false}, {ship, true}, {ship, false}}
+
+func (g group) String() string {
+	if g.isAway {
+		return fmt.Sprintf("%ss that returned", g.kind)
+	}
+	return fmt.Sprintf("%ss that stayed", g.kind)
+}
+
+func (s *Scenario) groupOf(site int) group { return group{s.kindOf(site), s.isAway(site)} }
+
+// sitesOn deals them to the machines a group at a time, so that no machine has more than its part of those that return.
+func (s *Scenario) sitesOn(machine, machines int) (sites []int) {
+	turn := 0
+	for _, g := range groups {
+		for site := range s.sites() {
+			if s.groupOf(site) != g {
+				continue
+			} else if turn%machines == machine {
+				sites = append(sites, site)
+			}
+			turn++
+		}
+	}
+	return sites
+}
+
+// coresOf is 1 for a ship, though ships share theirs.
+func (s *Scenario) coresOf(site int) int {
+	return map[kind]int{hub: s.HubCores, depot: s.DepotCores, ship: 1}[s.kindOf(site)]
+}
 
 // victim is the hub that dies at the heal.
 const victim = 1

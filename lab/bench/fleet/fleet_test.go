@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -46,7 +47,7 @@ func TestTheAuditExpectsWhatTheEditsMakeHoweverTheyAreGrouped(t *testing.T) {
 func TestThePastHasAWriterForEachSiteAndMonth(t *testing.T) {
 	s := Scenario{Writers: 4, AgeDays: 65, Rate: 1}
 	first := new(crdt.Cuts).Then(clock.Vector{2: 1}, nil)
-	encoded, spans, err := s.past(first.Encoded(1), 1)
+	encoded, spans, err := s.past(first.Encoded(1), 1, time.Now())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,9 +62,48 @@ func TestThePastHasAWriterForEachSiteAndMonth(t *testing.T) {
 	}
 }
 
-func TestAReportNamesANodeThatDiffers(t *testing.T) {
-	r := Result{Scenario{Hubs: 3, Ships: 3}, []Record{{Site: 0, Digest: "a"}, {Site: 1, Digest: "a"}, {Site: 2, Digest: "b"}, {Site: 3}, {Site: 4}, {Site: 5}}}
-	if report := r.Report(); !strings.Contains(report, "WRONG: hub-0002") || !strings.HasSuffix(report, "violations=1\n") {
+func TestAReportNamesANodeThatDiffersAndWhatWasNotRead(t *testing.T) {
+	r := Result{Scenario: Scenario{Hubs: 3, Ships: 3, Docs: 1, ShipLink: "geo"}}
+	for site, digest := range []string{"a", "a", "b", "", "", ""} {
+		r.Records = append(r.Records, Record{Site: site, Digest: digest, Audited: 2, Reached: [phases]time.Duration{1, 1, 1, time.Duration(site) * time.Second}})
+	}
+	r.Records[0].Reached[hasLaterWrites] = 1
+	if report := r.Report(); !strings.Contains(report, "WRONG: hub-0002") || !strings.HasSuffix(report, "return_seconds=5.0 audited=12 late=0 violations=1\n") {
 		t.Error(report)
+	}
+	r.Records[3].Audited, r.Records[4].Reached[hasBacklogs] = 1, 0
+	if report := r.Report(); !strings.HasSuffix(report, "return_seconds=+Inf audited=11 late=0 violations=2\n") {
+		t.Error(report)
+	}
+}
+
+func TestEveryMachineMakesTheSameFirstEpoch(t *testing.T) {
+	s, now := Scenario{Seed: 3, Hubs: 3, Ships: 3, IdleSites: 2, Docs: 300, Rate: 1, Writers: 5, AgeDays: 40}, time.Now()
+	one, err := s.makeFirst(t.Context(), t.TempDir(), now, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if other, err := s.makeFirst(t.Context(), t.TempDir(), now, 3); err != nil || other != one {
+		t.Errorf("one shard makes %v, and three %v: %v", one, other, err)
+	}
+}
+
+func TestEachMachineGetsItsPartOfEachGroup(t *testing.T) {
+	s := Scenario{Hubs: 30, Depots: 100, Ships: 2870}
+	for machines := 43; machines <= 48; machines++ {
+		dealt := map[int]bool{}
+		for machine := range machines {
+			count := map[group]int{}
+			for _, site := range s.sitesOn(machine, machines) {
+				count[s.groupOf(site)]++
+				dealt[site] = true
+			}
+			if count[group{depot, true}] > 1 || count[group{ship, true}] > 957/machines+1 {
+				t.Errorf("machine %d of %d has %v", machine, machines, count)
+			}
+		}
+		if len(dealt) != s.sites() {
+			t.Errorf("%d machines have %d sites", machines, len(dealt))
+		}
 	}
 }

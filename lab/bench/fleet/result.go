@@ -1,11 +1,17 @@
 package fleet
 
 import (
+	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
+	"os"
+	"path/filepath"
 	"slices"
-	"strings"
-	"text/tabwriter"
 	"time"
+
+	"github.com/tidewater-freight/tideline/lab/bench"
 )
 
 // Usage is what a node has spent. Bytes are whole packets.
@@ -18,93 +24,117 @@ func (u Usage) since(before Usage) Usage {
 	return Usage{max(u.Processor-before.Processor, 0), u.ReceivedBytes - before.ReceivedBytes, u.SentBytes - before.SentBytes}
 }
 
+// A phase is something that a node reaches in the return. It is done once it has reached them all.
+type phase int
+
+const (
+	hasEpoch phase = iota
+	hasBacklogs
+	isCurrent // with both of those
+	// hasLaterWrites is of the marks that its ships and their offices wrote a second after the heal.
+	hasLaterWrites
+	phases
+)
+
+var phaseNames = [phases + 1]string{"the newest epoch", "the backlogs", "its own word that it is current", "writes from after the hub's death", "nothing"}
+
+// never is when a site is done that has not been.
+const never = time.Duration(math.MaxInt64)
+
+// Shares divide up some Seconds of a node's. Computing is in seconds of one core, and it overlaps with the links' shares.
+type Shares struct {
+	Seconds, Computing, Sending, Receiving, Disk float64
+	// Queued is how long its threads waited for a core, and Waiting is by the phase that it lacked.
+	Queued  float64
+	Waiting [phases + 1]float64
+}
+
+func (s *Shares) add(more Shares) {
+	s.Seconds, s.Computing, s.Queued = s.Seconds+more.Seconds, s.Computing+more.Computing, s.Queued+more.Queued
+	s.Sending, s.Receiving, s.Disk = s.Sending+more.Sending, s.Receiving+more.Receiving, s.Disk+more.Disk
+	for p := range s.Waiting {
+		s.Waiting[p] += more.Waiting[p]
+	}
+}
+
+// Epoch is what one cost a node, from when it was asked for.
+type Epoch struct {
+	Why  string
+	Took time.Duration
+	Usage
+}
+
 // Record is one site's figures.
 type Record struct {
-	Site int
-	// Converged is how long after the heal it was current, with the newest epoch and every backlog of its keys. Return is what it spent until the last site was done.
-	Converged time.Duration
-	Return    Usage
-	// Moved is how long after the heal it showed the marks that its ships and their offices wrote a second after the heal.
-	Moved time.Duration
+	Site, Machine int
+	// FixedWork is how long some took its machine.
+	FixedWork   time.Duration
+	HasOwnCores bool
+	// Reached is how long after the heal it reached each phase, or zero. LastLacked is a mark.
+	Reached    [phases]time.Duration
+	LastLacked string
+	// Return is what it spent until it was done.
+	Return                Usage
+	UpToNinety, UntilDone Shares
+	// ComputingBefore is its processor's seconds during the margin.
+	ComputingBefore float64
+	Reads, Writes   bench.Histogram
 	// NetChangeBytes is that of its own documents during the outage.
 	NetChangeBytes int
-	// Epoch is what it spent on the last one.
-	Epoch        Usage
-	PeakBytes    uint64
-	SlowestWrite time.Duration
+	Epochs         []Epoch
+	PeakBytes      uint64
 	// Audited counts documents. A ship has no Digest.
-	Audited int
-	Digest  string
-	Wrong   []string
+	Audited     int
+	Digest      string
+	Late, Wrong []string
 }
 
-// Result has a record for each site, in order.
+func (c Record) lacking() phase {
+	if p := slices.Index(c.Reached[:], 0); p >= 0 {
+		return phase(p)
+	}
+	return phases
+}
+
+func (c Record) done() time.Duration {
+	if c.lacking() < phases {
+		return never
+	}
+	return slices.Max(c.Reached[:])
+}
+
+// quantile returns the least of some values that the share q of them do not exceed.
+func quantile[T cmp.Ordered](values []T, q float64) (none T) {
+	if len(values) == 0 {
+		return none
+	}
+	return slices.Sorted(slices.Values(values))[max(int(math.Ceil(q*float64(len(values))-1e-9)), 1)-1]
+}
+
+// Result has a record for each site, in order, but for those of machines that were lost.
 type Result struct {
 	Scenario Scenario
-	Records  []Record
+	// MinutesAway is how much of the outage there was time to play. Voters are those of the last compaction.
+	MinutesAway, Voters int
+	Records             []Record
 }
 
-// Violations lists what the audit found wrong.
+// Violations lists what the audit found wrong, and what it could not look at.
 func (r *Result) Violations() (all []string) {
-	for _, record := range r.Records {
-		if all = append(all, record.Wrong...); record.Digest != "" && record.Digest != r.Records[0].Digest {
-			all = append(all, r.Scenario.nameOf(record.Site)+" has another digest than the first hub")
+	audited, digest := 0, ""
+	for _, c := range r.Records {
+		all, audited, digest = append(all, c.Wrong...), audited+c.Audited, cmp.Or(digest, c.Digest)
+		if c.Digest != "" && c.Digest != digest {
+			all = append(all, r.Scenario.nameOf(c.Site)+" has another digest than the first node")
 		}
+	}
+	if due := 2 * r.Scenario.sites() * r.Scenario.Docs; audited < due {
+		all = append(all, fmt.Sprintf("the audit has read only %d documents of %d", audited, due))
 	}
 	return all
 }
 
-// Report gives each figure for the site at the middle, at nine tenths and at the end. Its last line is for scripts.
-func (r *Result) Report() string {
-	s := &r.Scenario
-	var text strings.Builder
-	fmt.Fprintf(&text, "%d hubs, %d depots and %d ships on %s, with %d documents and %.1f edits a second each. The past of %d writers for %d days. Seed %d.\n\n",
-		s.Hubs, s.Depots, s.Ships, s.ShipLink, s.Docs, s.Rate, s.Writers, s.AgeDays, s.Seed)
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "half / 90% / all\tsites\tconverged, s\tmoved, s\treceived, kB\tsent, kB\tnet change, kB\tprocessor, s\tan epoch, s\tan epoch, kB\tpeak, MiB\tslowest write, s\t")
-	for _, k := range []kind{hub, depot, ship} {
-		for _, isAway := range []bool{false, true} {
-			group := slices.DeleteFunc(slices.Clone(r.Records), func(c Record) bool { return s.kindOf(c.Site) != k || s.isAway(c.Site) != isAway || c.Site == victim })
-			if len(group) == 0 {
-				continue
-			}
-			fmt.Fprintf(table, "%ss that %s\t%d\t", k, map[bool]string{false: "stayed", true: "returned"}[isAway], len(group))
-			for _, c := range columns {
-				values := make([]float64, len(group))
-				for i := range group {
-					values[i] = c.of(&group[i])
-				}
-				slices.Sort(values)
-				fmt.Fprintf(table, "%.*f / %.*f / %.*f\t", c.digits, values[(len(values)-1)/2], c.digits, values[(len(values)*9-1)/10], c.digits, values[len(values)-1])
-			}
-			fmt.Fprintln(table)
-		}
-	}
-	_ = table.Flush() // a builder cannot fail
-	var slowest time.Duration
-	audited, violations := 0, r.Violations()
-	for _, c := range r.Records {
-		slowest, audited = max(slowest, c.Converged, c.Moved), audited+c.Audited
-	}
-	for _, v := range violations {
-		fmt.Fprintln(&text, "WRONG:", v)
-	}
-	fmt.Fprintf(&text, "\nreturn_seconds=%.1f audited=%d violations=%d\n", slowest.Seconds(), audited, len(violations))
-	return text.String()
-}
-
-var columns = []struct {
-	digits int
-	of     func(*Record) float64
-}{
-	{1, func(c *Record) float64 { return c.Converged.Seconds() }},
-	{1, func(c *Record) float64 { return c.Moved.Seconds() }},
-	{0, func(c *Record) float64 { return float64(c.Return.ReceivedBytes) / 1e3 }},
-	{0, func(c *Record) float64 { return float64(c.Return.SentBytes) / 1e3 }},
-	{0, func(c *Record) float64 { return float64(c.NetChangeBytes) / 1e3 }},
-	{1, func(c *Record) float64 { return c.Return.Processor.Seconds() }},
-	{2, func(c *Record) float64 { return c.Epoch.Processor.Seconds() }},
-	{0, func(c *Record) float64 { return float64(c.Epoch.ReceivedBytes) / 1e3 }},
-	{0, func(c *Record) float64 { return float64(c.PeakBytes >> 20) }},
-	{2, func(c *Record) float64 { return c.SlowestWrite.Seconds() }},
+func (r *Result) save(dir string) error {
+	figures, err := json.Marshal(r)
+	return errors.Join(err, os.WriteFile(filepath.Join(dir, "report.txt"), []byte(r.Report()), 0o644), os.WriteFile(filepath.Join(dir, "result.json"), figures, 0o644))
 }

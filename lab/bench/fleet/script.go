@@ -1,344 +1,269 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/tidewater-freight/tideline/internal/daemon/credential"
+	"github.com/tidewater-freight/tideline/lab/bench"
+	"github.com/tidewater-freight/tideline/lab/bench/gauge"
 	"github.com/tidewater-freight/tideline/lab/bench/link"
-	"github.com/tidewater-freight/tideline/lab/bench/meeting"
 )
-
-// run is one machine's part.
-type run struct {
-	Scenario
-	Machine
-	isAlone bool
-	ctx     context.Context
-	abandon context.CancelCauseFunc
-	seat    *meeting.Seat
-	here    []*site
-	began   time.Time
-	// halted is why the script cannot go on. All machines halt at the same step.
-	halted error
-}
-
-// Run plays this machine's part. Only the first machine gets a result.
-func Run(ctx context.Context, scenario Scenario, machine Machine) (*Result, error) {
-	r := &run{Scenario: scenario, Machine: machine, isAlone: len(machine.Hosts) == 0, began: time.Now()}
-	listen := fmt.Sprint(":", r.Port)
-	if r.isAlone {
-		r.Hosts, listen = []string{"127.0.0.1"}, "127.0.0.1:0"
-	}
-	subject, err := json.Marshal(scenario)
-	if err = errors.Join(err, r.validate(len(r.Hosts)), os.MkdirAll(r.OutDir, 0o755)); err != nil {
-		return nil, err
-	} else if r.Self < 0 || r.Self >= len(r.Hosts) {
-		return nil, errors.New("this machine must be one of the hosts")
-	}
-	terms, host := meeting.Terms{Depots: len(r.Hosts), Subject: string(subject), Silence: 2 * time.Minute}, net.JoinHostPort(r.Hosts[0], strconv.Itoa(r.Port))
-	if r.Self == 0 {
-		listener, err := net.Listen("tcp4", listen)
-		if err != nil {
-			return nil, err
-		} else if r.isAlone {
-			host = listener.Addr().String()
-		}
-		var hosting sync.WaitGroup
-		hosting.Go(func() { _ = meeting.Host(ctx, listener, terms, nil, func(string, int, []int) {}) }) // each seat is told of a refusal
-		defer hosting.Wait()
-		defer listener.Close()
-	}
-	r.seat = meeting.Join(ctx, []string{host}, r.Self, terms)
-	defer r.seat.Close()
-	r.ctx, r.abandon = context.WithCancelCause(ctx)
-	defer r.abandon(nil)
-	defer r.closeSites()
-	r.prepare()
-	return r.play()
-}
-
-func (r *run) closeSites() {
-	for _, s := range r.here {
-		s.process.Stop(false)
-		_ = s.port.Close() // the run is over
-	}
-}
-
-// share gives each machine's value to all. After an error anywhere, all halt.
-func share[T any](r *run, step string, do func() (T, error)) map[int]T {
-	if r.halted != nil {
-		return nil
-	}
-	var mine struct {
-		Value   T
-		Problem string
-	}
-	var err error
-	if mine.Value, err = do(); err != nil {
-		mine.Problem = err.Error()
-	}
-	all, err := meeting.Share(r.seat, step, mine)
-	if r.halted = err; err == nil && len(all) < len(r.Hosts) {
-		r.halted = fmt.Errorf("%s: the machines %v have been lost", step, r.seat.Absent())
-	}
-	values := map[int]T{}
-	for machine, theirs := range all {
-		if values[machine] = theirs.Value; theirs.Problem != "" {
-			r.halted = fmt.Errorf("%s: %s", step, theirs.Problem)
-		}
-	}
-	fmt.Fprintf(r.Progress, "%5.0f s  %s\n", time.Since(r.began).Seconds(), step)
-	return values
-}
-
-// bySite has all of this machine's sites do something at once, and gives every site's value to all.
-func bySite[T any](r *run, step string, do func(*site) (T, error)) map[int]T {
-	all := map[int]T{}
-	for _, some := range share(r, step, func() (map[int]T, error) {
-		var mu sync.Mutex
-		var group errgroup.Group
-		mine := map[int]T{}
-		for _, s := range r.here {
-			group.Go(func() error {
-				value, err := do(s)
-				mu.Lock()
-				defer mu.Unlock()
-				mine[s.index] = value
-				return err
-			})
-		}
-		err := group.Wait()
-		return mine, err
-	}) {
-		maps.Copy(all, some)
-	}
-	return all
-}
-
-// step is [bySite] for the sites that are chosen, with no values.
-func (r *run) step(name string, chosen func(site int) bool, do func(*site) error) {
-	bySite(r, name, func(s *site) (none struct{}, _ error) {
-		if !chosen(s.index) {
-			return none, nil
-		}
-		return none, do(s)
-	})
-}
 
 func everyone(int) bool { return true }
 
+func (r *run) stays(site int) bool { return !r.isAway(site) }
+
 func (r *run) are(k kind) func(int) bool { return func(site int) bool { return r.kindOf(site) == k } }
 
-func (r *run) command(stdin io.Reader, args ...string) error {
-	cmd := exec.CommandContext(r.ctx, r.Binary, args...)
-	cmd.Stdin = stdin
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("tideline %s: %w: %s", args[0], err, out)
-	}
-	return nil
-}
+func only(one int) func(int) bool { return func(site int) bool { return site == one } }
 
-// found makes every site's credential, and the first hub's folder.
-func (r *run) found() (credentials map[int]string, err error) {
-	credentials, authority := map[int]string{}, filepath.Join(r.DataDir, "authority")
-	err = r.command(nil, "swarm", "new", authority)
-	for site := 0; site < r.sites() && err == nil; site++ {
-		enroll := []string{"swarm", "enroll", authority, r.nameOf(site)}
-		if r.kindOf(site) == ship {
-			enroll = append(enroll, "--leaf", "--read", prefixOf(site), "--write", prefixOf(site))
-			for _, name := range markNames {
-				enroll = append(enroll, "--read", markOf(name, site), "--write", markOf(name, site))
-			}
-		}
-		var text []byte
-		if err = r.command(nil, enroll...); err == nil {
-			text, err = os.ReadFile(filepath.Join(authority, r.nameOf(site)+".pem"))
-		}
-		credentials[site] = string(text)
-	}
-	if err != nil {
-		return nil, err
-	}
-	docs, to := io.Pipe()
-	defer docs.Close()
-	go func() { to.CloseWithError(r.writeImport(to)) }()
-	if err := r.command(docs, "init", "--data", r.fileOf(0, ""), "--credential", filepath.Join(authority, r.nameOf(0)+".pem"), "--import", "-"); err != nil {
-		return nil, err
-	}
-	return credentials, r.age(r.ctx, r.fileOf(0, ""))
-}
-
-// prepare leaves every node running and current. All but the first join with empty disks.
+// prepare leaves every node running and current, on perfect links. Full nodes start on copies of one folder, and ships with empty disks.
 func (r *run) prepare() {
-	credentials := share(r, "import the documents, and age the swarm", func() (all map[int]string, err error) {
-		for index := r.Self; index < r.sites(); index += len(r.Hosts) {
-			s, err := r.newSite(index)
-			if err != nil {
-				return nil, err
-			}
-			r.here = append(r.here, s)
+	r.kept = 2 * r.WindUp
+	type founding struct {
+		Authority []byte
+		Time      time.Time
+	}
+	first := decide(r, "make the authority", func() (f founding, err error) {
+		if err = credential.NewSwarm(r.DataDir); err == nil {
+			f.Authority, err = os.ReadFile(filepath.Join(r.DataDir, credential.AuthorityFile))
 		}
-		if r.Self == 0 {
-			all, err = r.found()
+		return founding{f.Authority, time.Now()}, err
+	})
+	var folder string
+	ids := share(r, "make the first epoch", func() (id string, err error) {
+		_, r.cpus, _ = bench.ShareOut(nil) // without Linux, the links fail next
+		folder, id, err = r.provideFirst(first.Time, max(len(r.cpus), 1))
+		return id, err
+	})
+	addrs := merged(r, "open the links", func() (map[int]netip.AddrPort, error) {
+		if len(slices.Compact(slices.Collect(maps.Values(ids)))) > 1 {
+			return nil, fmt.Errorf("the machines' first epochs differ: %v", ids)
 		}
-		return all, err
-	})[0]
-	own := sync.OnceValues(func() (*net.IPAddr, error) { return net.ResolveIPAddr("ip4", r.Hosts[r.Self]) })
-	addrs := bySite(r, "open the links", func(s *site) (netip.AddrPort, error) {
-		ip, err := own()
-		if err != nil {
-			return netip.AddrPort{}, err
-		}
-		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(ip.IP.To4())), s.port.UDPPort()), os.WriteFile(r.fileOf(s.index, ".pem"), []byte(credentials[s.index]), 0o600)
+		return r.openSites(first.Authority, folder)
 	})
 	peers := make([]netip.AddrPort, r.sites())
 	for site, addr := range addrs {
 		peers[site] = addr
 	}
-	for _, s := range r.here { // the first fetches are not measured, so they get perfect links
+	for _, s := range r.here {
 		s.port.Change(func(c *link.Conditions) { c.Peers, c.DialOnly = peers, r.kindOf(s.index) != hub })
 	}
-	for _, k := range []kind{hub, depot, ship} {
-		r.step(fmt.Sprintf("start the %ss", k), r.are(k), func(s *site) error { return s.start(r.ctx) })
-	}
+	r.step("start the full nodes", func(site int) bool { return site < r.full() }, func(ctx context.Context, s *site) error {
+		if err := s.launch(); err != nil || s.index != 0 {
+			return err
+		}
+		return until(ctx, "it takes a vouch", func() bool { return s.api.Vouch(ctx, s.name()) == nil }) // it is the only voter, on a copy
+	})
+	r.step("start the ships", everyone, func(ctx context.Context, s *site) error {
+		if r.kindOf(s.index) == ship {
+			if err := s.launch(); err != nil {
+				return err
+			}
+		}
+		return s.awaitEpoch(ctx, 0)
+	})
+	r.settle("start", 1, everyone) // so the first hub has every listing
 	r.compact("seat the voters", everyone)
 }
 
-func (r *run) usages() map[int]Usage {
-	all := map[int]Usage{}
-	for _, s := range r.here {
-		all[s.index] = s.usage()
+// openSites gives each of this machine's its link, its credential and its folder.
+func (r *run) openSites(authority []byte, folder string) (map[int]netip.AddrPort, error) {
+	own, err := net.ResolveIPAddr("ip4", r.Hosts[r.Self])
+	if err = errors.Join(err, os.WriteFile(filepath.Join(r.DataDir, credential.AuthorityFile), authority, 0o600)); err != nil {
+		return nil, err
 	}
-	return all
+	addrs, needs, speed := map[int]netip.AddrPort{}, []int{}, gauge.TimeFixedWork()
+	for _, index := range r.sitesOn(r.Self, len(r.Hosts)) {
+		s, err := r.newSite(index, folder)
+		if err != nil {
+			return nil, err
+		}
+		s.record.FixedWork, addrs[index] = speed, netip.AddrPortFrom(netip.AddrFrom4([4]byte(own.IP.To4())), s.port.UDPPort())
+		if r.here = append(r.here, s); index < r.full() {
+			needs = append(needs, r.coresOf(index))
+		}
+	}
+	parts, _, err := bench.ShareOut(needs)
+	for i, cpus := range parts { // the full nodes come first
+		r.here[i].cpus, r.here[i].record.HasOwnCores = cpus, cpus != nil
+	}
+	return addrs, err
 }
 
 // compact makes an epoch, waits until some sites have it, and returns its number. Each notes what that cost it.
 func (r *run) compact(why string, chosen func(int) bool) uint64 {
-	before := r.usages()
-	number := share(r, "compact, to "+why, func() (number uint64, _ error) {
-		if r.Self != 0 {
-			return 0, nil
+	before, began := map[int]Usage{}, time.Now()
+	for _, s := range r.here {
+		before[s.index] = s.usage()
+	}
+	var number uint64
+	r.step("compact, to "+why, only(0), func(ctx context.Context, s *site) error {
+		old, err := s.api.Status(ctx)
+		if err != nil {
+			return err
 		}
-		err := r.here[0].until(r.ctx, "there is an epoch", func() bool {
-			made, err := r.here[0].api.Compact(r.ctx)
-			number = made.Number
+		return until(ctx, "there is an epoch", func() bool {
+			status, err := s.api.Status(ctx) // an earlier request may have outlasted its answer
+			if err == nil && status.Epoch.Number == old.Epoch.Number {
+				status.Epoch, err = s.api.Compact(ctx)
+			}
+			if err == nil {
+				number, r.result.Voters = status.Epoch.Number, len(status.Voters)
+			}
 			return err == nil
 		})
-		return number, err
-	})[0]
-	r.step("wait for the epoch", chosen, func(s *site) error {
-		defer func() { s.record.Epoch = s.usage().since(before[s.index]) }()
-		return s.until(r.ctx, "it has the epoch", func() bool { return s.isCurrent(r.ctx, number) })
+	})
+	number = decide(r, "name the epoch", func() (uint64, error) { return number, nil })
+	r.step("wait for the epoch", chosen, func(ctx context.Context, s *site) error {
+		err := s.awaitEpoch(ctx, number)
+		spent := s.usage().since(before[s.index])
+		s.update(func(c *Record) { c.Epochs = append(c.Epochs, Epoch{why, time.Since(began), spent}) })
+		return err
 	})
 	return number
 }
 
 // settle waits until some sites have all that they and their offices have written.
 func (r *run) settle(name string, round int, chosen func(int) bool) {
-	r.step("mark the "+name, everyone, func(s *site) error { return s.mark(r.ctx, name, round, chosen) })
-	r.step("wait for the marks", chosen, func(s *site) error {
-		return s.until(r.ctx, "it has the marks of the "+name, func() bool { return s.hasMarks(r.ctx, name, round, chosen) })
+	m := marks{name, round, chosen}
+	r.step("mark the "+name, everyone, func(_ context.Context, s *site) error { return s.mark(m) })
+	r.step("wait for the marks", chosen, func(ctx context.Context, s *site) error {
+		return s.awaited(m).await(ctx)
 	})
 }
 
-func (r *run) stays(site int) bool { return !r.isAway(site) }
+func (r *run) play() {
+	epoch := r.outage()
+	r.kept = r.WindUp
+	r.heal(epoch)
+	if r.collect() == nil && r.Self == 0 {
+		fmt.Fprint(r.Progress, r.result.Report())
+	}
+	r.kept = r.WindUp / 3
+	r.step("restart the hub", only(victim), func(_ context.Context, s *site) error {
+		s.port.Change(func(c *link.Conditions) { c.Down = false })
+		return s.launch()
+	})
+	r.lendCores(true)
+	r.settle("end", 1, everyone)
+	r.compact("fold the backlogs", everyone)
+	r.kept = 0
+	made := r.counts()
+	r.step("audit", everyone, func(ctx context.Context, s *site) error { return s.audit(ctx, made) })
+}
 
-func (r *run) play() (*Result, error) {
-	r.step("cut off a third", everyone, func(s *site) error {
+// outage plays it faster than real time, and returns the last epoch. Compactions come on the hour, and the outage begins and ends on the half hour.
+// If another hour might leave too little time for the return, the outage is shorter, and the result says so.
+func (r *run) outage() (epoch uint64) {
+	r.step("cut off a third", everyone, func(_ context.Context, s *site) error {
 		s.port.Change(func(c *link.Conditions) { c.Shape, c.Down = r.linkOf(s.index), r.isAway(s.index) })
 		return nil
 	})
-	var epoch uint64
-	for hour := range r.Hours {
-		r.step(fmt.Sprint("play hour ", hour+1), everyone, func(s *site) error { return s.playHour(r.ctx) })
-		r.settle("hour", hour+1, r.stays)
-		epoch = r.compact("end the hour", r.stays)
+	r.lendCores(true)
+	round := 0
+	play := func(minutes int) {
+		round, r.result.MinutesAway = round+1, r.result.MinutesAway+minutes
+		r.step(fmt.Sprintf("play up to minute %d", r.result.MinutesAway), everyone, func(ctx context.Context, s *site) error { return s.play(ctx, minutes) })
+		r.settle("hour", round, r.stays)
 	}
-	r.heal(epoch)
-	r.step("restart the hub", func(site int) bool { return site == victim }, func(s *site) error { return s.start(r.ctx) })
-	r.settle("end", 1, everyone)
-	r.compact("fold the backlogs", everyone)
-	own, office := r.counts()
-	r.step("audit", everyone, func(s *site) error {
-		s.usage()
-		return s.audit(r.ctx, own, office)
-	})
-	records := bySite(r, "collect the records", func(s *site) (Record, error) { return s.record, nil })
-	if r.halted != nil || r.Self != 0 {
-		return nil, cmp.Or(context.Cause(r.ctx), r.halted)
-	}
-	return &Result{r.Scenario, slices.SortedFunc(maps.Values(records), func(a, b Record) int { return a.Site - b.Site })}, nil
-}
-
-// counts returns how many edits of each site's documents have been acknowledged, there and at its office.
-func (r *run) counts() (own, office map[int]int) {
-	own, office = map[int]int{}, map[int]int{}
-	for _, streams := range bySite(r, "count the edits", func(s *site) ([]*stream, error) { return s.streams, nil }) {
-		for _, st := range streams {
-			if st.IsOffice {
-				office[st.Site] = st.Made
-			} else {
-				own[st.Site] = st.Made
-			}
+	for hour, minutes := 1, 30; hour <= r.Hours; hour, minutes = hour+1, 60 {
+		began := time.Now()
+		play(minutes)
+		epoch = max(epoch, r.compact(fmt.Sprint("end hour ", hour), r.stays))
+		next := time.Since(began) * 60 / time.Duration(minutes)
+		if hour < r.Hours && !decide(r, "see whether there is time", func() (bool, error) { return r.left() > next, nil }) {
+			break
 		}
 	}
-	return own, office
+	r.kept = r.WindUp * 3 / 2
+	play(30)
+	return epoch
 }
 
-// heal brings the links back under load, as a hub dies without a word. A node has converged once it is current, with the epoch and the backlogs.
-func (r *run) heal(epoch uint64) {
-	own, office := r.counts()
-	stop, loads := make(chan struct{}), new(errgroup.Group)
-	r.step("run the load", func(site int) bool { return site != victim }, func(s *site) error {
-		loads.Go(func() error { return s.load(r.ctx, stop) })
-		time.Sleep(r.Margin)
-		return s.mark(r.ctx, "backlog", 1, r.isAway)
+// lendCores lets the full nodes use the whole machine, or holds them to their own cores again.
+func (r *run) lendCores(lend bool) {
+	for _, s := range r.here {
+		if p, cpus := s.process.Load(), s.cpus; p != nil && cpus != nil {
+			if lend {
+				cpus = r.cpus
+			}
+			_ = p.KeepTo(cpus) // it fails only if the node has gone
+		}
+	}
+}
+
+// counts returns how many edits of each stream have been acknowledged, by [stream.id]. Those of a site that has failed are not known.
+func (r *run) counts() map[int]int {
+	return merged(r, "count the edits", func() (map[int]int, error) {
+		made := map[int]int{}
+		for _, s := range r.here {
+			for i := 0; i < len(s.streams) && s.life.Err() == nil; i++ {
+				made[s.streams[i].id()] = s.streams[i].Made
+			}
+		}
+		return made, nil
 	})
-	before := r.usages()
-	r.step("heal, and wait until all have converged", everyone, func(s *site) error {
-		began := time.Now()
+}
+
+// heal brings the links back under load, as a hub dies without a word.
+func (r *run) heal(epoch uint64) {
+	made := r.counts()
+	r.lendCores(false)
+	loading, stop := context.WithCancel(r.ctx)
+	var loads sync.WaitGroup
+	defer loads.Wait()
+	defer stop()
+	r.step("run the load", everyone, func(_ context.Context, s *site) error {
+		if s.index != victim {
+			loads.Go(func() { s.load(loading) })
+		}
+		before := s.look()
+		time.Sleep(r.Margin)
+		used := s.sharesBetween(before, s.look()).Computing
+		s.update(func(c *Record) { c.ComputingBefore = used })
+		return s.mark(marks{"backlog", 1, r.isAway})
+	})
+	at := decide(r, "agree on the heal", func() (time.Time, error) { return time.Now().Add(time.Second), nil })
+	r.step("heal, and wait until all have converged", everyone, func(ctx context.Context, s *site) error {
+		time.Sleep(time.Until(at))
 		if s.port.Change(func(c *link.Conditions) { c.Down = s.index == victim }); s.index == victim {
-			s.process.Stop(false)
+			s.usage()
+			s.process.Swap(nil).Stop(false)
 			return nil
 		}
-		// The dead hub's ships take its silence for calm until their patience ends. So they are not done until later writes have crossed.
-		var moving errgroup.Group
-		moving.Go(func() error {
-			time.Sleep(time.Second)
-			err := s.mark(r.ctx, "moved", 1, r.are(ship))
-			if err == nil {
-				err = s.until(r.ctx, "it has word from after the hub's death", func() bool { return s.hasMarks(r.ctx, "moved", 1, r.are(ship)) })
-			}
-			s.record.Moved = time.Since(began)
-			return err
-		})
-		err := s.until(r.ctx, "it has converged", func() bool { return s.isCurrent(r.ctx, epoch) && s.hasMarks(r.ctx, "backlog", 1, r.isAway) })
-		s.record.Converged = time.Since(began)
-		return errors.Join(err, moving.Wait())
+		s.isReturning.Store(true)
+		loads.Go(func() { s.sample(loading) })
+		return s.converge(ctx, at, epoch)
 	})
-	for _, s := range r.here {
-		s.record.Return = s.usage().since(before[s.index])
-	}
-	close(stop)
-	share(r, "stop the load", func() (none struct{}, _ error) { return none, loads.Wait() })
-	for _, s := range r.here {
-		s.port.Change(func(c *link.Conditions) { c.Down = false })
-		s.record.NetChangeBytes = r.netChangeBytes(&stream{Site: s.index}, 0, own[s.index]) + r.netChangeBytes(&stream{Site: s.index, IsOffice: true}, 0, office[s.index])
-	}
+	stop()
+	times := merged(r, "stop the load", func() (map[int]time.Duration, error) {
+		loads.Wait()
+		times := map[int]time.Duration{}
+		for _, s := range r.here {
+			if s.index != victim {
+				times[s.index] = s.snapshotOfRecord().done()
+			}
+		}
+		return times, nil
+	})
+	r.step("sum up the return", everyone, func(_ context.Context, s *site) error {
+		bytes := 0
+		for _, isOffice := range []bool{false, true} {
+			st := &stream{Site: s.index, IsOffice: isOffice}
+			bytes += r.netChangeBytes(st, 0, made[st.id()])
+		}
+		s.update(func(c *Record) { c.NetChangeBytes = bytes })
+		return s.sumUp(at, quantile(slices.Collect(maps.Values(times)), 0.9))
+	})
 }

@@ -5,15 +5,19 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/client"
+	keys "github.com/tidewater-freight/tideline/internal/base/share"
+	"github.com/tidewater-freight/tideline/internal/daemon/credential"
 	"github.com/tidewater-freight/tideline/lab/bench"
 	"github.com/tidewater-freight/tideline/lab/bench/link"
 )
@@ -23,28 +27,50 @@ type site struct {
 	*run
 	index   int
 	port    *link.Port
+	cpus    []int // nil unless it has some to itself
+	http    *http.Client
 	api     *client.Client
-	process *bench.Process
+	process atomic.Pointer[bench.Process]
+	// life ends if the node exits by itself, or a write's outcome is not known. The site then takes no further part.
+	life context.Context
+	end  context.CancelFunc
 	// streams has its own first, and then those of the sites whose office it is.
-	streams []*stream
-	record  Record
+	streams     []*stream
+	isReturning atomic.Bool
+	samples     []sample
+
+	mu     sync.Mutex
+	record Record
 }
 
 const apiAddr = "127.0.0.1:7400"
 
 func peerAddr(site int) string { return fmt.Sprint(link.Addr(site), ":7300") }
 
-func (r *run) newSite(index int) (*site, error) {
+func (s *site) name() string { return s.nameOf(s.index) }
+
+func (s *site) file(suffix string) string { return filepath.Join(s.DataDir, s.name()+suffix) }
+
+func (r *run) newSite(index int, firstFolder string) (s *site, err error) {
+	s = &site{run: r, index: index, streams: []*stream{{Site: index}}, record: Record{Site: index, Machine: r.Self}}
+	if r.kindOf(index) == ship {
+		err = s.enrollAsShip()
+	} else {
+		err = errors.Join(credential.Enroll(r.DataDir, s.name()), copyFolder(firstFolder, s.file("")))
+	}
 	listen := ":0"
 	if r.isAlone {
 		listen = "127.0.0.1:0"
 	}
-	port, err := link.Open(index, listen)
+	if err == nil {
+		s.port, err = link.Open(index, listen)
+	}
 	if err != nil {
 		return nil, err
 	}
-	s := &site{run: r, index: index, port: port, streams: []*stream{{Site: index}}, record: Record{Site: index}}
-	s.api = client.New(apiAddr, client.WithHTTPClient(&http.Client{Transport: &http.Transport{DialContext: port.Dial, MaxIdleConnsPerHost: 64}}), client.WithRetryFor(r.Patience))
+	s.life, s.end = context.WithCancel(r.ctx)
+	s.http = &http.Client{Transport: &http.Transport{DialContext: s.port.Dial, MaxIdleConnsPerHost: 64}}
+	s.api = client.New(apiAddr, client.WithHTTPClient(s.http), client.WithRetryFor(r.Patience))
 	for other := range r.sites() {
 		if r.officeOf(other) == index {
 			s.streams = append(s.streams, &stream{Site: other, IsOffice: true})
@@ -53,16 +79,64 @@ func (r *run) newSite(index int) (*site, error) {
 	return s, nil
 }
 
-func (r *run) fileOf(site int, suffix string) string {
-	return filepath.Join(r.DataDir, r.nameOf(site)+suffix)
+func (s *site) enrollAsShip() error {
+	prefixes := []string{prefixOf(s.index)}
+	for _, name := range markNames {
+		prefixes = append(prefixes, markPrefixOf(name, s.index))
+	}
+	its, err := keys.New(prefixes, prefixes)
+	if err != nil {
+		return err
+	}
+	return credential.EnrollLeaves(s.DataDir, its, s.name())
 }
 
-// start runs the node, and waits until it is current.
-func (s *site) start(ctx context.Context) (err error) {
-	argv := []string{s.Binary, "serve", "--data", s.fileOf(s.index, ""), "--credential", s.fileOf(s.index, ".pem"), "--api", apiAddr}
+func (s *site) update(change func(*Record)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change(&s.record)
+}
+
+func (s *site) snapshotOfRecord() (c Record) {
+	s.update(func(own *Record) {
+		c = *own
+		c.Reads, c.Writes = maps.Clone(c.Reads), maps.Clone(c.Writes)
+	})
+	return c
+}
+
+// note is for a step that the site has not finished.
+func (s *site) note(format string, args ...any) {
+	text := s.name() + ": " + fmt.Sprintf(format, args...)
+	s.say("%s", text)
+	s.update(func(c *Record) { c.Late = append(c.Late, text) })
+}
+
+// wrong is for what no node may do.
+func (s *site) wrong(format string, args ...any) {
+	text := s.name() + " " + fmt.Sprintf(format, args...)
+	s.say("WRONG: %s", text)
+	s.update(func(c *Record) { c.Wrong = append(c.Wrong, text) })
+}
+
+func (s *site) fail(err error) {
+	if s.life.Err() == nil {
+		s.end()
+		s.wrong("has failed: %v", err)
+	}
+}
+
+// launch runs the node.
+func (s *site) launch() error {
+	var argv []string
+	if s.cpus != nil {
+		argv = []string{"taskset", "--cpu-list", strings.ReplaceAll(strings.Trim(fmt.Sprint(s.cpus), "[]"), " ", ",")}
+	}
+	argv = append(argv, s.Binary, "serve", "--data", s.file(""), "--credential", s.file(".pem"), "--api", apiAddr)
 	dials, hubs := "--upstream", s.upstreamsOf(max(s.index, s.Hubs))
 	if s.kindOf(s.index) != ship {
-		argv, dials = append(argv, "--listen", peerAddr(s.index), "--compact-every", "0"), "--peer"
+		memory := fmt.Sprint(768*min(s.coresOf(s.index), 2), "MiB") // its default, were its cores a machine's
+		argv, dials = append(argv, "--listen", peerAddr(s.index), "--compact-every", "0", "--memory", memory), "--peer"
 	}
 	if s.kindOf(s.index) == hub {
 		hubs = slices.DeleteFunc([]int{0, 2}, func(other int) bool { return other == s.index })
@@ -70,146 +144,152 @@ func (s *site) start(ctx context.Context) (err error) {
 	for _, hub := range hubs {
 		argv = append(argv, dials, peerAddr(hub))
 	}
-	if s.process, err = bench.Launch(s.port, argv, filepath.Join(s.OutDir, s.nameOf(s.index)+".log"), false, s.abandon); err != nil {
+	p, err := bench.Launch(s.port, argv, filepath.Join(s.OutDir, s.name()+".log"), false, s.fail)
+	if err != nil {
+		s.fail(err)
 		return err
 	}
-	return s.until(ctx, "it is current", func() bool { return s.isCurrent(ctx, 0) })
+	if s.process.Store(p); s.isProfiled() {
+		go s.saveProfiles()
+	}
+	return nil
 }
 
-func (s *site) isCurrent(ctx context.Context, epoch uint64) bool {
-	status, err := s.api.Status(ctx)
-	return err == nil && status.State == api.StateCurrent && status.Epoch.Number >= epoch
+func (s *site) awaitEpoch(ctx context.Context, number uint64) error {
+	return until(ctx, fmt.Sprint("it is current on epoch ", number), func() bool {
+		status, err := s.api.Status(ctx)
+		return err == nil && status.State == api.StateCurrent && status.Epoch.Number >= number
+	})
 }
 
 // lookEvery is how much a time may be overstated.
 const lookEvery = 250 * time.Millisecond
 
-func (s *site) until(ctx context.Context, what string, holds func() bool) error {
-	for deadline := time.Now().Add(s.Patience); !holds(); time.Sleep(lookEvery) {
-		if ctx.Err() != nil || time.Now().After(deadline) {
-			return errors.Join(fmt.Errorf("%s: gave up waiting until %s", s.nameOf(s.index), what), context.Cause(ctx))
+func until(ctx context.Context, what string, holds func() bool) error {
+	for ; !holds(); time.Sleep(lookEvery) {
+		if ctx.Err() != nil {
+			return fmt.Errorf("gave up waiting until %s", what)
 		}
 	}
 	return nil
 }
 
-// write makes a stream's next edits, as their net effect.
-func (s *site) write(ctx context.Context, st *stream, count int) error {
-	for batch := range slices.Chunk(s.editsOf(st, st.Made, st.Made+count), 500) {
-		if _, err := s.api.Batch(ctx, batch); err != nil {
-			return fmt.Errorf("%s: write: %w", s.nameOf(s.index), err)
-		}
-	}
-	st.Made += count
-	return nil
-}
+// requestPatience bounds a client's request. The end of a step does not cut one short, since that would leave a write in doubt.
+const requestPatience = 2 * time.Minute
 
-func (s *site) playHour(ctx context.Context) (err error) {
-	for i := 0; i < len(s.streams) && err == nil; i++ {
-		err = s.write(ctx, s.streams[i], int(s.rateOf(s.streams[i])*3600))
-	}
-	return err
-}
-
-// load writes at the real rate, an edit at a time, until stop is closed.
-func (s *site) load(ctx context.Context, stop <-chan struct{}) error {
-	began, made := time.Now(), make([]int, len(s.streams))
-	for {
-		for i, st := range s.streams {
-			phase := float64(st.Site%97) / 97
-			for ; made[i] < int(time.Since(began).Seconds()*s.rateOf(st)+phase); made[i]++ {
-				asked := time.Now()
-				if err := s.write(ctx, st, 1); err != nil {
-					return err
-				}
-				s.record.SlowestWrite = max(s.record.SlowestWrite, time.Since(asked))
-			}
-		}
-		select {
-		case <-stop:
-			return nil
-		case <-time.After(lookEvery / 5):
-		}
-	}
-}
-
-// mark writes after all that the site and its office have so far. A writer's changes arrive in order, so whoever has the mark has those.
-func (s *site) mark(ctx context.Context, name string, round int, of func(site int) bool) (err error) {
-	var edits []api.Edit
-	for _, st := range s.streams {
-		if of(st.Site) {
-			edits = append(edits, api.Edit{Op: api.Put, Key: fmt.Sprint(markOf(name, st.Site), round, "-", st.IsOffice), Doc: []byte("{}")})
-		}
-	}
+// write fails the site after an error, since nobody then knows what it has written.
+func (s *site) write(edits []api.Edit) error {
 	for batch := range slices.Chunk(edits, 500) {
-		if err == nil {
-			_, err = s.api.Batch(ctx, batch)
+		ctx, cancel := context.WithTimeout(s.life, requestPatience)
+		_, err := s.api.Batch(ctx, batch)
+		if cancel(); err != nil {
+			s.fail(fmt.Errorf("write: %w", err))
+			return err
 		}
+	}
+	return nil
+}
+
+// edit makes a stream's next edits, as their net effect.
+func (s *site) edit(st *stream, count int) ([]api.Edit, error) {
+	edits := s.editsOf(st, st.Made, st.Made+count)
+	st.Made += count
+	return edits, s.write(edits)
+}
+
+func (s *site) play(ctx context.Context, minutes int) (err error) {
+	for i := 0; i < len(s.streams) && err == nil; i++ {
+		_, err = s.edit(s.streams[i], int(s.rateOf(s.streams[i])*60*float64(minutes)))
+		err = errors.Join(err, ctx.Err())
 	}
 	return err
 }
 
-// hasMarks reports whether the node shows both marks with a name, in so many rounds, of every site that it holds and that has made them.
-func (s *site) hasMarks(ctx context.Context, name string, rounds int, of func(site int) bool) bool {
-	want := 0
-	for site := range s.sites() {
-		if of(site) && (site == s.index || s.kindOf(s.index) != ship) {
-			want += 2 * rounds
-		}
+// load writes each stream at its real rate until ctx ends, and reads each document back. A write's wait counts from when it was due.
+func (s *site) load(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, st := range s.streams {
+		group.Go(func() {
+			gap := time.Duration(float64(time.Second) / s.rateOf(st))
+			for due := time.Now().Add(gap * time.Duration(st.Site%97) / 97); ctx.Err() == nil && s.life.Err() == nil; due = due.Add(gap) {
+				select {
+				case <-ctx.Done():
+				case <-time.After(time.Until(due)):
+					s.editAndRead(st, due)
+				}
+			}
+		})
 	}
-	for _, err := range s.api.Scan(ctx, markPrefixOf(name)) {
-		if want--; err != nil {
-			return false
-		}
-	}
-	return want == 0
 }
 
-// usage is what the node has spent since it started.
-func (s *site) usage() (u Usage) {
-	u.ReceivedBytes, u.SentBytes = s.port.Traffic()
-	if s.process == nil {
-		return u
+func (s *site) editAndRead(st *stream, due time.Time) {
+	edits, err := s.edit(st, 1)
+	if err != nil {
+		return
 	}
-	p, _ := procfs.NewProc(s.process.Pid) // if it has gone, the run is ending
-	if stat, err := p.Stat(); err == nil {
-		u.Processor = time.Duration(stat.CPUTime() * float64(time.Second))
+	ctx, cancel := context.WithTimeout(s.life, requestPatience)
+	defer cancel()
+	written := time.Now()
+	var set, shown document
+	doc, _, err := s.api.Get(ctx, edits[0].Key)
+	if err = errors.Join(err, json.Unmarshal(doc.Doc, &shown), json.Unmarshal(edits[0].Doc, &set)); err != nil {
+		s.fail(fmt.Errorf("read: %w", err))
+	} else if set.Status != 0 && shown.Status != set.Status || set.Order != 0 && shown.Order != set.Order || shown.Moves < set.Moves {
+		s.wrong("shows %s as %s after the write %s", doc.Key, doc.Doc, edits[0].Doc)
+	} else if s.isReturning.Load() {
+		s.update(func(c *Record) {
+			c.Writes.Add(written.Sub(due))
+			c.Reads.Add(time.Since(written))
+		})
 	}
-	if status, err := p.NewStatus(); err == nil {
-		s.record.PeakBytes = max(s.record.PeakBytes, status.VmHWM)
-	}
-	return u
 }
 
 // audit compares the documents of its streams' sites with what has been acknowledged. So each site's are read there, and at a hub.
-func (s *site) audit(ctx context.Context, own, office map[int]int) error {
-	for _, st := range s.streams {
-		want, at := s.expected(st.Site, own[st.Site], office[st.Site]), 0
-		for doc, err := range s.api.Scan(ctx, prefixOf(st.Site)) {
-			var got document
-			if err != nil {
-				return err
-			} else if json.Unmarshal(doc.Doc, &got) != nil || at == len(want) || doc.Key != keyOf(st.Site, at) || got != want[at] {
-				s.record.Wrong = append(s.record.Wrong, fmt.Sprintf("%s shows %s as %s", s.nameOf(s.index), doc.Key, doc.Doc))
-				return nil
-			}
-			at++
-		}
-		if s.record.Audited += at; at < len(want) {
-			s.record.Wrong = append(s.record.Wrong, fmt.Sprintf("%s lacks %s", s.nameOf(s.index), keyOf(st.Site, at)))
-		}
-	}
+func (s *site) audit(ctx context.Context, made map[int]int) error {
+	s.usage()
 	for entry, err := range s.api.Quarantine(ctx) {
 		if err != nil {
 			return err
 		}
-		s.record.Wrong = append(s.record.Wrong, fmt.Sprintf("%s has quarantined a write of %s", s.nameOf(s.index), entry.Key))
-		return nil
+		s.wrong("has quarantined a write of %s", entry.Key)
+		break
 	}
-	if s.kindOf(s.index) == ship {
-		return nil
+	if !s.awaited(marks{"end", 1, everyone}).hasAll(ctx) {
+		return errors.New("it still lacks some of the last writes, so it is not audited")
 	}
-	digest, err := s.api.Digest(ctx)
-	s.record.Digest = digest.Digest
-	return err
+	if s.kindOf(s.index) != ship {
+		digest, err := s.api.Digest(ctx)
+		if err != nil {
+			return err
+		}
+		s.update(func(c *Record) { c.Digest = digest.Digest })
+	}
+	for _, st := range s.streams {
+		own, hasOwn := made[(&stream{Site: st.Site}).id()]
+		if office, hasOffice := made[(&stream{Site: st.Site, IsOffice: true}).id()]; !hasOwn || !hasOffice {
+			continue
+		} else if err := s.compare(ctx, st.Site, s.expected(st.Site, own, office)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *site) compare(ctx context.Context, site int, want []document) error {
+	at := 0
+	for doc, err := range s.api.Scan(ctx, prefixOf(site)) {
+		var got document
+		if err != nil {
+			return err
+		} else if json.Unmarshal(doc.Doc, &got) != nil || at == len(want) || doc.Key != keyOf(site, at) || got != want[at] {
+			s.wrong("shows %s as %s", doc.Key, doc.Doc)
+			return nil
+		}
+		at++
+	}
+	if s.update(func(c *Record) { c.Audited += at }); at < len(want) {
+		s.wrong("lacks %s", keyOf(site, at))
+	}
+	return nil
 }

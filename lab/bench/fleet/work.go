@@ -1,10 +1,7 @@
 package fleet
 
 import (
-	"bufio"
-	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -27,36 +24,17 @@ type document struct {
 func prefixOf(site int) string   { return fmt.Sprintf("site/%05d/", site) }
 func keyOf(site, doc int) string { return fmt.Sprintf("%s%06d", prefixOf(site), doc) }
 
-// markPrefixOf starts the keys that show whose writes have arrived. The marks of one name lie together, so that they are quick to count.
-func markPrefixOf(name string) string     { return "mark/" + name + "/" }
-func markOf(name string, site int) string { return fmt.Sprintf("%s%05d/", markPrefixOf(name), site) }
-
-// markNames are all that a ship's share must allow.
-var markNames = []string{"hour", "backlog", "moved", "end"}
-
 var words = []string{"crane", "berth", "pallet", "reefer", "customs", "manifest", "tide", "pilot", "ballast", "hatch", "draught", "cargo"}
 
 func (s *Scenario) firstDocument(site, doc int) document {
 	random := rand.New(rand.NewPCG(s.Seed, uint64(site)<<32|uint64(doc)))
 	d := document{Seal: fmt.Sprintf("%016x%08x", random.Uint64(), random.Uint32())}
-	for len(d.Note) < 220 {
-		d.Note += words[random.IntN(len(words))] + " "
+	note := make([]byte, 0, 240)
+	for len(note) < 220 {
+		note = append(append(note, words[random.IntN(len(words))]...), ' ')
 	}
+	d.Note = string(note)
 	return d
-}
-
-// writeImport gives every site's documents, as tideline init takes them.
-func (s *Scenario) writeImport(to io.Writer) error {
-	out := bufio.NewWriter(to)
-	lines := json.NewEncoder(out)
-	for site := range s.sites() {
-		for doc := range s.Docs {
-			if err := lines.Encode(map[string]any{"key": keyOf(site, doc), "doc": s.firstDocument(site, doc)}); err != nil {
-				return err
-			}
-		}
-	}
-	return out.Flush()
 }
 
 // A stream is the edits that one node makes of one site's documents. They follow from the seed, so an audit needs only their number.
@@ -64,6 +42,13 @@ type stream struct {
 	Site     int
 	IsOffice bool
 	Made     int
+}
+
+func (st *stream) id() int {
+	if st.IsOffice {
+		return 2*st.Site + 1
+	}
+	return 2 * st.Site
 }
 
 // officeShare is how much of a site's rate is its office's.
@@ -82,10 +67,7 @@ type effect struct{ set, added int }
 // effects is the net effect of a stream's edits from one up to another. A document's chance falls as its rank rises, and three edits in ten increment.
 func (s *Scenario) effects(st *stream, from, to int) map[int]effect {
 	all, source := map[int]effect{}, new(rand.PCG)
-	random, id := rand.New(source), uint64(2*st.Site)
-	if st.IsOffice {
-		id++
-	}
+	random, id := rand.New(source), uint64(st.id())
 	for n := from; n < to; n++ {
 		source.Seed(^s.Seed+id<<40, uint64(n)*0x9e3779b97f4a7c15)
 		rank := min(int(math.Pow(float64(s.Docs+1), random.Float64()))-1, s.Docs-1)

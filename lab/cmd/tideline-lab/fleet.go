@@ -1,12 +1,10 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,6 +28,7 @@ func benchFleetCommand() *cobra.Command {
 	flags.IntVar(&s.Ships, "ships", 24, "partial leaves")
 	flags.IntVar(&s.Docs, "docs", 10_000, "documents of each site")
 	flags.Float64Var(&s.Rate, "rate", 10.0/3, "edits of each site's documents in a second")
+	flags.IntVar(&s.IdleSites, "idle-sites", 0, "more sites that have documents, but no node and no edits")
 	flags.IntVar(&s.Writers, "writers", 3000, "made-up sites whose past the swarm has. Each has restarted monthly")
 	flags.IntVar(&s.AgeDays, "age", 365, "how many `days` that past has")
 	flags.IntVar(&s.Hours, "hours", 3, "the length of the outage")
@@ -37,6 +36,12 @@ func benchFleetCommand() *cobra.Command {
 	flags.Uint64Var(&s.Seed, "seed", 0, "picks the documents and the edits (default a new one)")
 	flags.DurationVar(&s.Margin, "margin", 10*time.Second, "how long the load runs before the heal")
 	flags.DurationVar(&s.Patience, "patience", 5*time.Minute, "the longest wait for any node")
+	flags.DurationVar(&s.Deadline, "deadline", 0, "end by then, with a shorter outage or audit if need be")
+	flags.DurationVar(&s.WindUp, "wind-up", 4*time.Minute, "how much of the deadline is kept for the return, and again for what follows it")
+	flags.IntVar(&s.HubCores, "hub-cores", 2, "those that each hub has to itself, if a quarter of the machine's are left")
+	flags.IntVar(&s.DepotCores, "depot-cores", 1, "likewise for each depot")
+	flags.BoolVar(&m.Profile, "profile", false, "keep saving profiles of one node of each kind")
+	flags.StringVar(&m.ImportsDir, "imports", "", "a `folder` that keeps the first epoch for later runs, on the same disk as --scratch")
 	flags.StringSliceVar(&m.Hosts, "hosts", nil, "the `addresses` of all the machines, if there are several. Run the same command on each, with its own --self")
 	flags.IntVar(&m.Self, "self", 0, "this machine's place among the hosts, from 0")
 	flags.IntVar(&m.Port, "port", 7500, "the first machine's TCP port. The links use any UDP ports")
@@ -62,12 +67,10 @@ func benchFleetCommand() *cobra.Command {
 		if result == nil {
 			return err
 		}
-		figures, err := json.Marshal(result)
-		fmt.Fprint(cmd.OutOrStdout(), result.Report())
-		if len(result.Violations()) > 0 {
-			err = errors.New("the audit has failed")
+		if fmt.Fprint(cmd.OutOrStdout(), result.Report()); len(result.Violations()) > 0 {
+			return errors.New("the audit has failed")
 		}
-		return errors.Join(err, os.WriteFile(filepath.Join(m.OutDir, "report.txt"), []byte(result.Report()), 0o644), os.WriteFile(filepath.Join(m.OutDir, "result.json"), figures, 0o644))
+		return nil
 	}
 	return cmd
 }
