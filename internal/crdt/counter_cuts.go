@@ -120,7 +120,8 @@ func (c *Cuts) readFrom(offset int) error {
 			c.starts = append(c.starts, start)
 		}
 	}
-	c.recent = sync.OnceValue(func() []string { return c.transpose(0, len(c.starts)) })
+	steps := Cuts{encoded: c.encoded, starts: c.starts} // c's archive is a snapshot, which copies that have another must not keep in memory
+	c.recent = sync.OnceValue(func() []string { return steps.transpose(0, len(steps.starts)) })
 	c.positions = make(map[clock.WriterID]int, len(c.writers))
 	for at, w := range c.writers {
 		c.positions[w] = at

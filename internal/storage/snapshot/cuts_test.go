@@ -2,8 +2,10 @@ package snapshot
 
 import (
 	"errors"
+	"runtime"
 	"strings"
 	"testing"
+	"weak"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
@@ -57,6 +59,22 @@ func TestAManifestDoesNotGrowWithThePastCuts(t *testing.T) {
 				t.Fatalf("the first cut beyond %d is %d: %v", number, first, fetched.Misread(0))
 			}
 		}
+	}
+}
+
+func TestAnOldSwarmsEpochDoesNotKeepItsAncestorsInMemory(t *testing.T) {
+	shelf := memShelf(memfs.New(1))
+	var ancestors []weak.Pointer[Snapshot]
+	last, _ := aged(t, shelf, 20, newest, func(parent, _ *Snapshot) { ancestors = append(ancestors, weak.Make(parent)) })
+	check(t, shelf.Keep(func(id epoch.ID) bool { return id == last.ID() }))
+	runtime.GC()
+	for _, p := range ancestors {
+		if old := p.Value(); old != nil {
+			t.Errorf("epoch %s is still there", old.ID())
+		}
+	}
+	if last.Cuts().Sealed() == 0 {
+		t.Error("no cut has been sealed")
 	}
 }
 
