@@ -6,10 +6,19 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/tidewater-freight/tideline/internal/cli"
+	"github.com/tidewater-freight/tideline/internal/daemon/cores"
 )
+
+// Only an init is sure to run on the first thread.
+func init() {
+	if slices.Contains(os.Args, "serve") {
+		cores.SlackenTimers()
+	}
+}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
