@@ -188,7 +188,7 @@ func SkipEntry(r *wire.Reader) {
 }
 
 func skipAfterPath(r *wire.Reader, head byte) {
-	r.Uvarint()
+	r.Varint()
 	r.Text()
 	skipAfterValue(r, head)
 }
@@ -210,6 +210,20 @@ func SkipRow(r *wire.Reader) (key string, kind Kind) {
 	head := *r
 	SkipEntry(r)
 	return key, Kind(head.Byte() & kindMask)
+}
+
+// SkimRow passes over a row likewise. It returns its key, and sets e to no more than its entry's kind, guard, dot and path.
+func SkimRow(r *wire.Reader, e *Entry) (key string) {
+	key = r.Text()
+	SkimEntry(r, e)
+	return key
+}
+
+// SkimEntry is [SkimRow] for an entry alone.
+func SkimEntry(r *wire.Reader, e *Entry) {
+	head, dot, path := readUpToPath(r)
+	skipAfterPath(r, head)
+	*e = Entry{Kind: Kind(head & kindMask), Guarded: head&flagGuarded != 0, Writer: dot.Writer, Seq: dot.Seq, Path: path}
 }
 
 // PeekDot returns the change that wrote an encoded entry, and reads no further.

@@ -114,7 +114,12 @@ func keysOf(spans []crdt.Span, grace crdt.Grace, expiring *[]expiry) iter.Seq2[s
 			last := ""
 			var fields watch.Fields
 			for r := wire.NewReader(span.Rows); r.Len() > 0; {
-				key := crdt.ReadRow(r, &e)
+				var key string
+				if span.Ordinary { // so it has no deadline
+					key = crdt.SkimRow(r, &e)
+				} else {
+					key = crdt.ReadRow(r, &e)
+				}
 				if key != last && last != "" {
 					if !yield(last, fields) {
 						return

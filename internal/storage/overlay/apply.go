@@ -49,8 +49,12 @@ func parse(spans []crdt.Span, each func(row)) error {
 		for r.Len() > 0 {
 			key := r.Text()
 			entry := r.Rest()
-			contexts.Reuse()
-			contexts.ReadEntry(r, &e)
+			if s.Ordinary { // its decoder has checked it
+				crdt.SkimEntry(r, &e)
+			} else {
+				contexts.Reuse()
+				contexts.ReadEntry(r, &e)
+			}
 			if e.Writer != s.Writer || !(interval{s.From, s.To}).contains(e.Seq) {
 				r.Fail()
 			}
