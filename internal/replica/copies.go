@@ -30,7 +30,7 @@ func (r *Replica) makeSureOfDisk() error {
 	if r.damaged() { // the asker may be the very depot that it is fetching from
 		return store.ErrRepairing
 	}
-	return r.store.Health().Failure // after one failed sync, a later success proves nothing
+	return r.store.Failure() // after one failed sync, a later success proves nothing
 }
 
 // AwaitCopies is [copies.Copies.Await], among the depots that have not been removed.

@@ -262,7 +262,7 @@ func (r *Replica) swap(snap *snapshot.Snapshot) {
 	}
 	// Holding all of the cut is not enough to know what changes: an epoch that was
 	// skipped may have made final a claim that, here, had lost.
-	folded := snap.ID().Number <= r.epoch.Number+1 && r.store.Clock().Includes(snap.Manifest().Cut) && !r.store.Repairs.Overruled()
+	folded := snap.ID().Number <= r.epoch.Number+1 && r.store.Includes(snap.Manifest().Cut) && !r.store.Repairs.Overruled()
 	if !folded || r.catchup.IsLongBehind() {
 		r.fresh.Revoke() // before any client can read the new view
 		r.catchup.Skipped()

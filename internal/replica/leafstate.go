@@ -66,7 +66,7 @@ func (l *leafing) decide() catchup.Verdict {
 		state = api.StateJoining
 	case !l.InMajority() || r.members.ShutOut() || !l.Follows(l.Upstream().Epoch) || !l.MayTakeUpdates():
 		state = api.StateOffline
-	case r.newest() != r.epoch || r.cfg.Follow.leadsFrom(r.manifest) || behind != nil || r.store.Health().Failure != nil || r.damaged() || l.lacksPrefixes():
+	case r.newest() != r.epoch || r.cfg.Follow.leadsFrom(r.manifest) || behind != nil || r.store.Failure() != nil || r.damaged() || l.lacksPrefixes():
 		state = api.StateRejoining
 	case l.IsCatchingUp() && l.IsHeldBack():
 		return catchup.Verdict{State: api.StateRejoining, Shown: api.StatePaced}

@@ -90,7 +90,7 @@ func (r *Replica) foldsLate(target epoch.ID) bool {
 	s := &r.straggling
 	plan, isKnown := r.compact.PlanOf(target)
 	if s.target == (epoch.ID{}) {
-		if !s.isSo || !isKnown || r.store.Clock().Includes(plan.Cut) || r.isHalfFetched(target) {
+		if !s.isSo || !isKnown || r.store.Includes(plan.Cut) || r.isHalfFetched(target) {
 			return false
 		}
 		r.log.Info("getting the rest of an epoch's changes", "epoch", target)
@@ -102,7 +102,7 @@ func (r *Replica) foldsLate(target epoch.ID) bool {
 	case r.epochs.folding:
 		return true
 	case s.folding: // and has failed
-	case r.store.Clock().Includes(plan.Cut):
+	case r.store.Includes(plan.Cut):
 		if s.folding = r.compact.FoldLate(target); s.folding {
 			r.stats.LateFolds++
 		}

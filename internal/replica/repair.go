@@ -27,8 +27,7 @@ func (r *Replica) repair() {
 	}
 	// Cut off, a node does better to serve what is undamaged than nothing.
 	_, overlayDamaged := r.store.Repairs.Damage()
-	cutOff := len(r.company.Neighbours()) == 0 && !r.members.Alone()
-	if c.dropping || overlayDamaged && !cutOff {
+	if c.dropping || overlayDamaged && (len(r.company.Neighbours()) > 0 || r.members.Alone()) {
 		r.dropOverlay("drop a damaged overlay", func(context.Context) error { return r.store.Repairs.DropDamage() }, func() {})
 	} else {
 		r.resume()

@@ -31,7 +31,7 @@ func (r *Replica) observe() {
 		Vouched:       r.members.Vouched(),
 		LeavesUnheard: r.hasUnheardLeaves(),
 		LeafAhead:     r.isBehindALeaf(),
-		DiskInTrouble: r.store.Health().Failure != nil || r.damaged(),
+		DiskInTrouble: r.store.Failure() != nil || r.damaged(),
 		Resuming:      r.chores.superblock.running,
 		Recovering:    r.compact.Recovering(),
 		Disputed:      r.losses.InDispute(),
@@ -149,7 +149,7 @@ func (r *Replica) noteStoring() {
 	}
 	// A mere proposal holds back no change, and its fetch may never have another range to store.
 	onItsWay := r.epochs.unreadable == "" && (!r.epochs.fetching || r.rejoin.Progress().Failure == nil)
-	r.sync.storing = finding{at: now, holds: onItsWay && r.store.Health().Failure == nil && r.store.RoomForPeers() == nil}
+	r.sync.storing = finding{at: now, holds: onItsWay && r.store.Failure() == nil && r.store.RoomForPeers() == nil}
 	if r.sync.storing.holds {
 		r.sync.storedAt = now
 	}
@@ -180,5 +180,5 @@ func (r *Replica) genesis() epoch.Hash {
 func (r *Replica) isSound() bool {
 	_, behind := r.store.Behind()
 	return r.catchup.Stage() == catchup.Joined && !r.members.Unread() && !r.members.ShutOut() && !r.cfg.Follow.leadsFrom(r.manifest) &&
-		behind == nil && r.store.Health().Failure == nil && !r.damaged() && !r.losses.InDispute()
+		behind == nil && r.store.Failure() == nil && !r.damaged() && !r.losses.InDispute()
 }

@@ -161,16 +161,12 @@ func (t *Tracker) HandsOnProof() bool { return t.Proved() && !t.proof.fading && 
 
 // reachGoals adds to the proof whatever goals the node has reached.
 func (t *Tracker) reachGoals() {
-	var have clock.Vector
 	for _, n := range t.mesh.Neighbours() {
 		p := t.proof.pursuits[n.Link]
 		if p == nil || !p.wanted || p.goal.epoch > t.epoch.Number {
 			continue
 		}
-		if have == nil {
-			have = t.store.Clock()
-		}
-		if have.Includes(p.goal.changes) {
+		if t.store.Includes(p.goal.changes) {
 			p.wanted = false
 			t.reached(*p.goal)
 		}

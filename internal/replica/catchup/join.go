@@ -178,7 +178,7 @@ func (t *Tracker) findsNobody() bool {
 // hasCaughtUp wants a neighbour in any case, since a sole voter's testimony is only its own word.
 func (t *Tracker) hasCaughtUp() bool {
 	attested := t.proof.metAny && t.facts.Newest == t.epoch && t.attested(t.joinBegan)
-	repaid := t.owed != nil && t.store.Clock().Includes(t.owed)
+	repaid := t.owed != nil && t.store.Includes(t.owed)
 	return (t.proof.metProved || attested || repaid) && !t.lacksShownWrites() && !t.mayLackOwn()
 }
 

@@ -29,7 +29,7 @@ func Touched(span crdt.Span, touch func(name string)) {
 func (b *Book) Catalog() (keep.Listing, error) {
 	// A write that the disk has refused may yet take effect, until the log has recovered. So that is looked at first.
 	snapshot, overlay := b.Store.Repairs.Damage()
-	l := listing{Book: b, isSettled: b.Store.Health().Failure == nil && !snapshot && !overlay, isTold: b.HasDescriptions()}
+	l := listing{Book: b, isSettled: b.Store.Failure() == nil && !snapshot && !overlay, isTold: b.HasDescriptions()}
 	var err error
 	l.View, err = b.Store.View()
 	return l, err

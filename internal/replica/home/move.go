@@ -138,7 +138,7 @@ func (h *Homes) abandon(m *move, why error) {
 		defer h.granting.Unlock()
 		z, err := h.record(m.name)
 		_, deletes, readErr := h.filedReceipts(ctx, m.name)
-		if err = cmp.Or(err, readErr, h.checkHeld(&z), h.Store.Health().Failure); err == nil {
+		if err = cmp.Or(err, readErr, h.checkHeld(&z), h.Store.Failure()); err == nil {
 			_, err = h.Store.Perform(ctx, h.script(&z, deletes...))
 		}
 		return err
@@ -176,7 +176,7 @@ func (h *Homes) handOver(m *move, permit uint64, isOverdue bool) (handed bool, _
 	}
 	receipts, docs, err := h.unfiledReceipts(m.client, z.Name)
 	// After a failure of the disk a write may be in the log, and its receipt not in the book.
-	if err = cmp.Or(h.checkHeld(&z), err, h.Store.Health().Failure); err != nil {
+	if err = cmp.Or(h.checkHeld(&z), err, h.Store.Failure()); err != nil {
 		return false, err
 	}
 	if m.ahead.Seq == 0 && len(docs) > 0 { // an earlier move's may still be on their way

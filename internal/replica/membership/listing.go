@@ -25,7 +25,7 @@ func (m *Members) correctListing(current bool) {
 		Joining: !m.catchup.Stage().CaughtUp(),
 		Format:  m.cfg.NewestFormat,
 		Hub:     have.Hub || m.mesh.Reachable(),
-		Follows: m.list.Following(),
+		Follows: m.following,
 	}
 	m.restored = m.restored || want.Joining
 	if want.Restored = (m.restored || have.Restored) && m.compact.Uncounted(); !want.Restored && current {
@@ -34,7 +34,8 @@ func (m *Members) correctListing(current bool) {
 	if m.cfg.Machine != nil {
 		want.Machine = m.cfg.Machine()
 	}
-	key, patch := want.Introduction()
+	var key string
+	var patch []byte
 	switch {
 	case have.Removed:
 		return
@@ -52,6 +53,8 @@ func (m *Members) correctListing(current bool) {
 		return
 	case want.Says(m.announcedAs) && m.host.Now().Before(m.quietUntil):
 		return
+	default:
+		key, patch = want.Introduction()
 	}
 	var change clock.Dot
 	m.announce.Start("put this node on the roster", func(context.Context) error {

@@ -85,8 +85,9 @@ type Members struct {
 	roll     roll
 	removals []*removal
 
-	list   roster.Roster
-	losses []roster.Reported // those in list
+	list      roster.Roster
+	losses    []roster.Reported // those in list
+	following map[uint64]bool   // see [roster.Roster.Following]
 	// changed says that list may be out of date. Any goroutine may set it.
 	changed atomic.Bool
 	// counted is who counts toward the majority that keeps a node from being

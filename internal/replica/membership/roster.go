@@ -67,7 +67,7 @@ func (m *Members) Latest() roster.Roster {
 
 func (m *Members) setRoster(list roster.Roster) {
 	m.list = list
-	m.losses = list.Losses()
+	m.losses, m.following = list.Losses(), list.Following()
 	m.intents.note(list, m.host.Now())
 	m.countVoters()
 	known := make([]mesh.Member, len(list))

@@ -74,7 +74,7 @@ func (r *Reporter) Tick() {
 func serves(s *store.Store) bool {
 	_, behind := s.Behind()
 	_, manifest := s.Epoch()
-	return behind == nil && manifest != nil && s.Health().Failure == nil
+	return behind == nil && manifest != nil && s.Failure() == nil
 }
 
 func (r *Reporter) restate(on grounds) {

@@ -12,14 +12,14 @@ import (
 // [Store.Resume].
 func (s *Store) Behind() (regained bool, why error) {
 	a := s.superblock()
-	return a.Behind != commitlog.NotBehind && len(a.Floor) > 0 && s.Clock().Includes(a.Floor), errBehind(a.Behind)
+	return a.Behind != commitlog.NotBehind && len(a.Floor) > 0 && s.Includes(a.Floor), errBehind(a.Behind)
 }
 
 // Resume lets clients in, once what was fetched for them is durable.
 func (s *Store) Resume() error {
 	s.checkpointMu.Lock()
 	defer s.checkpointMu.Unlock()
-	if failure := s.Health().Failure; failure != nil {
+	if failure := s.Failure(); failure != nil {
 		return failure
 	}
 	if err := s.log.Sync(); err != nil {

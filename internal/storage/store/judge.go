@@ -69,7 +69,7 @@ const verdictsDir = "claims"
 func (s *Store) loadVerdicts() {
 	pool := s.shelf.Scratch()
 	saved := pool.NameFiles(verdictsDir, fmt.Sprintf("%016x", uint64(s.cfg.Writer)))
-	s.judge.Load(pool, saved, func(had clock.Vector) bool { return s.isWhole() && s.Clock().Includes(had) })
+	s.judge.Load(pool, saved, func(had clock.Vector) bool { return s.isWhole() && s.Includes(had) })
 }
 
 func (s *Store) isWhole() bool {

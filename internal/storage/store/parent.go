@@ -17,7 +17,7 @@ type Changes struct {
 
 // ChangesUpto returns nil unless the store has them all. The caller must close the result.
 func (s *Store) ChangesUpto(next *snapshot.Snapshot) *Changes {
-	if !s.Clock().Includes(next.Manifest().Cut) {
+	if !s.Includes(next.Manifest().Cut) {
 		return nil
 	}
 	v, err := s.layers()

@@ -19,7 +19,7 @@ import (
 // recover brings the overlay from its tables to all that the disk holds.
 func (s *Store) recover(tables overlay.Recovered) error {
 	floor := s.files.Flushed.Clone()
-	tables.Damaged = tables.Damaged || !s.Clock().Includes(floor)
+	tables.Damaged = tables.Damaged || !s.Includes(floor)
 	floor.Merge(tables.Floor)
 
 	recordDamage := sync.OnceValue(func() error {

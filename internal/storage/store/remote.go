@@ -43,6 +43,18 @@ type application struct {
 	epoch epoch.ID
 }
 
+// Includes reports whether the store holds all of some changes. Unlike [Store.Clock], it copies nothing.
+func (s *Store) Includes(changes clock.Vector) bool {
+	v := s.overlay.View()
+	defer v.Close()
+	for w, seq := range changes {
+		if v.Seq(w) < seq {
+			return false
+		}
+	}
+	return true
+}
+
 // Seq is a writer's last change that the store holds.
 func (s *Store) Seq(w clock.WriterID) clock.Seq {
 	v := s.overlay.View()

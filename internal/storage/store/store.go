@@ -284,12 +284,15 @@ type Health struct {
 
 // Health is cheap, and does no I/O.
 func (s *Store) Health() Health {
-	h := Health{Overlay: s.overlay.Stats(), SnapshotBytes: s.shelf.DiskBytes()}
+	h := Health{Overlay: s.overlay.Stats(), SnapshotBytes: s.shelf.DiskBytes(), Failure: s.Failure()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h.Failure, h.Stuck, h.Alarms = cmp.Or(s.failure, s.Hung()), s.stuck, s.alarms[:len(s.alarms):len(s.alarms)]
+	h.Stuck, h.Alarms = s.stuck, s.alarms[:len(s.alarms):len(s.alarms)]
 	return h
 }
+
+// Failure is that part of [Store.Health], for those who ask at every tick.
+func (s *Store) Failure() error { return cmp.Or(s.failed(), s.Hung()) }
 
 // maxAlarms bounds what a failing disk can pile up, but for the first of each code. The log has them all.
 const maxAlarms = 16
