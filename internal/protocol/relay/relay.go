@@ -70,7 +70,7 @@ type Store interface {
 	// of the spans before it failed, and must ignore those when they come again.
 	Apply([]crdt.Span) error
 	// Ingest runs off the loop. It may take some packed runs, of different writers, as they are, if those have at least so many
-	// bytes between them, and returns their indexes. The others must be unpacked, and given to Apply.
+	// bytes between them, and returns their indexes. The others must be unpacked, and given to Apply. An error may be a [Culprit].
 	Ingest(ctx context.Context, packed []string, leastBytes int) (taken []int, err error)
 	// MayTakeRuns is false while the node has room and time for live changes, but for no more runs.
 	MayTakeRuns() bool

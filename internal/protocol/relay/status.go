@@ -22,6 +22,9 @@ type Stats struct {
 	BatchesPutOff uint64
 	// RunsIn were downloaded whole. WastedRunBytes came, and were never applied.
 	RunsIn, WastedRunBytes, UnpackJobs uint64
+	// Applied is the bytes of those that were applied. FailedTables were begun for some of them, in vain.
+	Applied      RunBytes
+	FailedTables uint64
 	// ResumedRunBytes had come before a long outage, and did not have to come again.
 	ResumedRunBytes uint64
 	// Switches went to a better source; Stalls left one that was not delivering.
@@ -33,6 +36,10 @@ type Stats struct {
 	Neighbours int // on this epoch
 	Writers    int
 }
+
+// RunBytes divides runs by how they were applied: as tables, or else row by row. That was because
+// their table failed, because the store declined them, or because too few came together.
+type RunBytes struct{ AsTables, Failed, Declined, TooFew uint64 }
 
 // Stats returns the present figures.
 func (r *Relay) Stats() Stats {

@@ -65,7 +65,8 @@ type node struct {
 	busy         bool
 	ingests      bool
 	beforeIngest func()
-	noKeys       error // what UseKeys answers
+	ingest       func([]string) ([]int, error) // if set, it stands for Ingest
+	noKeys       error                         // what UseKeys answers
 	holdsKeys    bool
 	noRuns       error     // what Runs answers
 	piece        clock.Seq // if not zero, runs end at its multiples
@@ -185,6 +186,9 @@ func (n *node) Clock() clock.Vector { return n.clock.Clone() }
 
 // Ingest takes at most one run, as a store does with runs of many transactions.
 func (n *node) Ingest(_ context.Context, packed []string, leastBytes int) ([]int, error) {
+	if n.ingest != nil {
+		return n.ingest(packed)
+	}
 	i := slices.IndexFunc(packed, func(run string) bool { return len(run) >= leastBytes })
 	if i < 0 || !n.ingests {
 		return nil, nil

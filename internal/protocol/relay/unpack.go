@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
@@ -24,8 +25,7 @@ type unpacker struct {
 	ingestedAt  time.Time // when the last job that made a table began
 	// applying is how long the loop has spent on runs since the last tick.
 	applying time.Duration
-	// unfit says that the store has failed to ingest some of the queue. It is not asked again until that has run empty.
-	unfit bool
+	slow     slowPath
 }
 
 // unpackable is a run in the unpacker's queue.
@@ -39,6 +39,9 @@ type unpackable struct {
 	done, ingested bool
 	span           crdt.Span
 	err            error
+	// failures counts the tables that failed with it among their runs. Declined says that the store left it out of one.
+	failures int
+	declined bool
 }
 
 // enqueue hands the unpacker the writer's downloaded runs, as far as they go on from the clock.
@@ -88,170 +91,77 @@ func (in *receiver) unpack() {
 	}
 }
 
-const (
-	// Runs that are read in place are worth a table at this fraction of [Config.IngestBytes]: by default, 500 rows.
-	inPlaceFraction = 128
-	// gatherFor is the least time between such small tables. Each costs half a dozen syncs of the disk.
-	gatherFor = 200 * time.Millisecond
-)
-
-// leastToIngest is how many bytes of the queue's runs are worth a table.
-func (in *receiver) leastToIngest() int {
-	if slices.ContainsFunc(in.unpacker.queue, func(next *unpackable) bool { return next.inPlace }) {
-		return in.cfg.IngestBytes / inPlaceFraction
-	}
-	return in.cfg.IngestBytes
-}
-
-// isGathering reports that the queue would make a small table, and should wait for more runs.
-func (in *receiver) isGathering() bool {
-	k := &in.unpacker
-	return in.host.Now().Before(k.ingestedAt.Add(gatherFor)) && k.queuedBytes < in.cfg.IngestBytes && k.queuedBytes >= in.leastToIngest() &&
-		len(k.queue) < maxIngestedRuns
-}
-
+// startUnpacking has a job make tables of some runs of the queue, and unpack those that cannot wait for another.
 func (in *receiver) startUnpacking() {
 	k := &in.unpacker
 	k.running = true
-	queue := slices.Clone(k.queue)
-	store, id, longBytes, ingestBytes, began := in.store, in.epoch, in.cfg.IngestBytes, in.leastToIngest(), in.host.Now()
-	var toIngest []*unpackable
-	var laterTables [][]*unpackable
-	if k.queuedBytes >= ingestBytes && !k.unfit {
-		toIngest = firstOfEachWriter(queue)
-		laterTables = smallTablesAfter(toIngest, queue)
-	}
-	var err, ingestErr error
-	in.host.Go(func(ctx context.Context) {
-		prepare := func(next *unpackable) bool {
-			if next.run.keysOf == 0 || next.packed != "" {
-				next.prepare(nil)
-			} else if err = store.UseKeys(ctx, id, next.prepare); err != nil {
-				next.packed, next.err = "", nil // the fault is this node's
-			}
-			return err == nil
-		}
-		txns := 0
-		for i, next := range toIngest {
-			if i >= maxIngestedRuns && (txns < i*manyTxns || txns > maxTxnsTogether) {
-				toIngest, laterTables = toIngest[:i], nil
-				break
-			}
-			if !prepare(next) {
-				return
-			}
-			if next.err == nil {
-				txns += codec.Transactions(codec.Split(next.whole).Rest)
-			}
-		}
-		ingestErr = ingest(ctx, store, toIngest, ingestBytes)
-		for _, runs := range laterTables {
-			if ingestErr != nil || !all(toIngest, isIngested) || !all(runs, prepare) {
-				break
-			}
-			toIngest, ingestErr = append(toIngest, runs...), ingest(ctx, store, runs, ingestBytes)
-		}
-		if slices.ContainsFunc(toIngest, isIngested) {
-			// A short run that was left over probably closes a gap in a writer's live changes. Those
-			// stand still until it is applied, so it must not wait for the whole of a backlog.
-			queue = slices.DeleteFunc(slices.Clone(toIngest), func(next *unpackable) bool { return next.ingested || next.run.size >= longBytes })
-		}
-		packedBytes, rowBytes := 0, 0
-		for _, next := range queue {
-			if !prepare(next) {
-				return
-			}
-			if !next.inPlace {
-				next.unpack(nil)
-			} else if err = store.UseKeys(ctx, id, next.unpack); err != nil {
-				next.packed, next.err, next.done = "", nil, false // the fault is this node's
-				return
-			}
-			packedBytes += len(next.packed)
-			rowBytes += len(next.span.Rows)
-			if packedBytes >= unpackBytes || rowBytes >= unpackedBytes {
-				return
-			}
-		}
-	}, func() {
+	job := &unpackJob{store: in.store, epoch: in.epoch, queue: slices.Clone(k.queue), leastBytes: in.leastToIngest(), longBytes: in.cfg.IngestBytes}
+	job.chooseTables(k.queuedBytes)
+	began := in.host.Now()
+	in.host.Go(job.run, func() {
 		k.running = false
-		in.noteDropped(toIngest)
-		if slices.ContainsFunc(toIngest, isIngested) {
+		in.noteDropped(job.toIngest)
+		if slices.ContainsFunc(job.toIngest, isIngested) {
 			k.ingestedAt = began
 		}
-		k.unfit = ingestErr != nil || k.unfit && len(k.queue) > 1
+		if job.ingestErr != nil {
+			in.stats.FailedTables++
+			k.slow.lastErr = job.ingestErr
+		}
 		// Those that are done were the first of their writers, so they can go first.
 		rest := slices.DeleteFunc(slices.Clone(k.queue), func(next *unpackable) bool { return next.done })
 		k.queue = append(slices.DeleteFunc(k.queue, func(next *unpackable) bool { return !next.done }), rest...)
 		in.stats.UnpackJobs++
-		if err != nil {
-			in.cfg.Log.Debug("cannot look up the keys of a run; will try again", "error", err)
+		if job.keysErr != nil {
+			in.cfg.Log.Debug("cannot look up the keys of a run; will try again", "error", job.keysErr)
 			k.retryAt = in.host.Now().Add(scanRetry)
 		}
 		in.unpack()
 	})
 }
 
-// noteDropped takes account of runs that were dropped, as at a swap, while the store was ingesting
-// them. The node has their changes all the same, and may be the only one that can pass them on.
-func (in *receiver) noteDropped(runs []*unpackable) {
-	for _, next := range runs {
-		if w := next.run.writer; next.ingested && next.run.state == dropped {
-			in.catchUp(w, in.store.Clock())
+// unpackJob is what one job works on, off the loop.
+type unpackJob struct {
+	store                 Store
+	epoch                 epoch.ID
+	queue                 []*unpackable
+	leastBytes, longBytes int
+	// firsts has the first run of each writer. ToIngest is those for one table, and in the end all that the store was given.
+	firsts, toIngest   []*unpackable
+	laterTables        [][]*unpackable
+	keysErr, ingestErr error
+}
+
+func (j *unpackJob) run(ctx context.Context) {
+	if j.makeTables(ctx); j.keysErr != nil {
+		return
+	}
+	packedBytes, rowBytes := 0, 0
+	for _, next := range j.leftOver() {
+		if !j.prepare(ctx, next) {
+			return
+		}
+		if !next.inPlace {
+			next.unpack(nil)
+		} else if j.keysErr = j.store.UseKeys(ctx, j.epoch, next.unpack); j.keysErr != nil {
+			next.packed, next.err, next.done = "", nil, false // the fault is this node's
+			return
+		}
+		packedBytes += len(next.packed)
+		rowBytes += len(next.span.Rows)
+		if packedBytes >= unpackBytes || rowBytes >= unpackedBytes {
+			return
 		}
 	}
 }
 
-func isIngested(next *unpackable) bool { return next.ingested }
-
-// firstOfEachWriter picks the runs that can be ingested together. A node that falls behind
-// has more of them waiting, and so makes fewer and larger tables.
-func firstOfEachWriter(queue []*unpackable) (first []*unpackable) {
-	for _, next := range queue {
-		sameWriter := func(other *unpackable) bool { return other.run.writer == next.run.writer }
-		if len(first) < maxRunsTogether && !slices.ContainsFunc(first, sameWriter) {
-			first = append(first, next)
-		}
+func (j *unpackJob) prepare(ctx context.Context, next *unpackable) bool {
+	if next.run.keysOf == 0 || next.packed != "" {
+		next.prepare(nil)
+	} else if j.keysErr = j.store.UseKeys(ctx, j.epoch, next.prepare); j.keysErr != nil {
+		next.packed, next.err = "", nil // the fault is this node's
 	}
-	return slices.DeleteFunc(first, func(next *unpackable) bool { return next.run.state == dropped })
-}
-
-// smallTablesAfter picks the next run of each writer, and so on, for as long as that leaves the job small.
-func smallTablesAfter(first, queue []*unpackable) (later [][]*unpackable) {
-	queue = slices.Clone(queue)
-	for last, bytes := first, packedBytesOf(first); len(later)+1 < smallJobRuns; later = append(later, last) {
-		queue = slices.DeleteFunc(queue, func(next *unpackable) bool { return slices.Contains(last, next) })
-		last = firstOfEachWriter(queue)
-		if bytes += packedBytesOf(last); len(last) == 0 || bytes > smallJobBytes {
-			break
-		}
-	}
-	return later
-}
-
-func packedBytesOf(runs []*unpackable) (bytes int) {
-	for _, next := range runs {
-		bytes += next.run.size
-	}
-	return bytes
-}
-
-func all(runs []*unpackable, holds func(*unpackable) bool) bool {
-	return !slices.ContainsFunc(runs, func(next *unpackable) bool { return !holds(next) })
-}
-
-func ingest(ctx context.Context, store Store, runs []*unpackable, leastBytes int) error {
-	whole := make([]string, len(runs))
-	for i, next := range runs {
-		if whole[i] = next.whole; next.err != nil {
-			return next.err
-		}
-	}
-	taken, err := store.Ingest(ctx, whole, leastBytes)
-	for _, i := range taken {
-		runs[i].done, runs[i].ingested = true, true
-	}
-	return err
+	return j.keysErr == nil
 }
 
 // prepare and unpack may run off the loop. A downloaded run's name and pieces do not change until it has been applied.
@@ -314,6 +224,7 @@ func (in *receiver) applyRun(next *unpackable) (finished bool) {
 		in.stats.WastedRunBytes += uint64(u.size)
 		in.dropRun(u)
 	default:
+		in.noteApplied(next)
 		in.hold(u, next.packed)
 	}
 	return true

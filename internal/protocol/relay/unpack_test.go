@@ -13,6 +13,14 @@ import (
 // withBacklogsInPlace returns a swarm in format 9. Its first node is joined to all the others, which have each edited every key.
 func withBacklogsInPlace(t *testing.T, writers int) *swarm {
 	s := newSwarm(t, 1, 1+writers, simnet.LEO, sizes{})
+	s.addBacklogsInPlace()
+	for _, n := range s.nodes[1:] {
+		s.nodes[0].join(n)
+	}
+	return s
+}
+
+func (s *swarm) addBacklogsInPlace() {
 	s.readsInPlace = true
 	for i := range 5000 {
 		s.keys = append(s.keys, fmt.Sprintf("%05d", i))
@@ -24,9 +32,7 @@ func withBacklogsInPlace(t *testing.T, writers int) *swarm {
 		}
 		n.record(crdt.Span{Writer: n.writer, To: 100_000, Rows: string(rows)})
 		n.Reset()
-		s.nodes[0].join(n)
 	}
-	return s
 }
 
 func TestSmallRunsInPlaceAreIngestedAFewAtATime(t *testing.T) {

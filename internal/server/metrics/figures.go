@@ -64,6 +64,11 @@ func (out sink) changes(stats replica.Stats, t *tally) {
 	for kind, bytes := range map[string]uint64{"live": stats.Relay.WastedSpanBytes, "runs": stats.Relay.WastedRunBytes} {
 		out.counter("tideline_sync_duplicate_bytes_total", "Payload of changes that came and were not needed.", float64(bytes), "kind", kind)
 	}
+	applied := stats.Relay.Applied
+	for how, bytes := range map[string]uint64{"table": applied.AsTables, "failed": applied.Failed, "declined": applied.Declined, "too_few": applied.TooFew} {
+		out.counter("tideline_sync_applied_run_bytes_total", "Runs that became tables, and why the others went row by row, which costs more.", float64(bytes), "how", how)
+	}
+	out.counter("tideline_sync_failed_tables_total", "Times that some runs could not be made into a table.", float64(stats.Relay.FailedTables))
 	out.counter("tideline_spent_claims_total", "Conditional writes that were never sent, because this depot released their documents while it was cut off.", float64(stats.SpentClaims))
 	const lapsed = "Entries of expired values that this node has put in a list: its own depot's, or that of one which did not fold the epoch."
 	out.counter("tideline_lapsed_listed_total", lapsed, float64(stats.Lapsed.Own), "list", "own")

@@ -3,7 +3,9 @@ package overlay
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
@@ -25,6 +27,23 @@ import (
 
 // ErrUnfit means that some runs must go through [Overlay.Apply] after all.
 var ErrUnfit = errors.New("these runs cannot become a table")
+
+// unfitRun is an [ErrUnfit] that only one run is to blame for.
+type unfitRun struct {
+	writer clock.WriterID
+	why    string
+}
+
+func (e unfitRun) Error() string {
+	return fmt.Sprintf("%v: that of writer %s %s", ErrUnfit, e.writer, e.why)
+}
+
+func (unfitRun) Unwrap() error { return ErrUnfit }
+
+// Culprit is that run's writer. The other runs may be tried again without it.
+func (e unfitRun) Culprit() clock.WriterID { return e.writer }
+
+const overtaken = "was overtaken by changes that came another way"
 
 // Run is a span whose rows come a block at a time.
 type Run struct {
@@ -99,9 +118,7 @@ func (o *Overlay) Ingest(ctx context.Context, runs []Run, note func(crdt.Doc)) (
 	v := o.View()
 	x := extent{}
 	for _, run := range runs {
-		if held := v.Seq(run.Writer); run.From <= held && held < run.To {
-			x[run.Writer] = interval{held, run.To}
-		}
+		x[run.Writer] = interval{v.Seq(run.Writer), run.To}
 	}
 	v.Close()
 	if len(x) < len(runs) {
@@ -111,12 +128,15 @@ func (o *Overlay) Ingest(ctx context.Context, runs []Run, note func(crdt.Doc)) (
 	var kept carried
 	for _, run := range runs {
 		held := x[run.Writer].from
+		if held < run.From || held >= run.To {
+			return nil, unfitRun{run.Writer, overtaken}
+		}
 		excerpts = append(excerpts, excerpt{run: &runCursor{run: run, held: held}})
 		if run.InPlace == nil {
 			continue
 		}
 		if len(kept.runs) > 0 && kept.epoch != run.Epoch {
-			return nil, ErrUnfit
+			return nil, unfitRun{run.Writer, "names its keys by another epoch"}
 		}
 		kept.epoch, kept.runs = run.Epoch, append(kept.runs, carriedRun{
 			keptRef: keptRef{held, len(run.InPlace), vfs.Checksum(run.InPlace), run.Size},
@@ -160,10 +180,10 @@ func (all Ingestions) Commit(show func() error) error {
 		return v.err
 	}
 	o.mu.Lock()
-	fits := all.fits()
+	err := all.checkFit()
 	o.mu.Unlock()
-	if !fits {
-		return ErrUnfit
+	if err != nil {
+		return err
 	}
 	if err := o.catalog.save(listOf(o.catalog.saved.logPos, v.cut, all.among(v.layers, 0))); err != nil {
 		return err
@@ -174,17 +194,17 @@ func (all Ingestions) Commit(show func() error) error {
 	return show()
 }
 
-// fits reports whether nothing has come of the writers since the table was begun, but for a later cut. It needs mu.
-func (all Ingestions) fits() bool {
+// checkFit fails if anything has come of the writers since the table was begun, but for a later cut. It needs mu.
+func (all Ingestions) checkFit() error {
 	o := all[0].overlay
 	for _, in := range all {
-		for w, i := range in.table.extent {
-			if held := max(i.from, o.clock.cut[w]); o.clock.seq(w) != held || o.settledUpto(w) != held {
-				return false
+		for _, w := range slices.Sorted(maps.Keys(in.table.extent)) {
+			if held := max(in.table.extent[w].from, o.clock.cut[w]); o.clock.seq(w) != held || o.settledUpto(w) != held {
+				return unfitRun{w, overtaken}
 			}
 		}
 	}
-	return true
+	return nil
 }
 
 func (all Ingestions) among(layers []layer, applies uint64) []layer {
@@ -200,8 +220,8 @@ func (all Ingestions) Apply([]crdt.Span) error {
 	o := all[0].overlay
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !all.fits() {
-		return ErrUnfit
+	if err := all.checkFit(); err != nil {
+		return err
 	}
 	reached := reach(all.among(nil, 0)).Dots()
 	o.clock, o.start = o.clock.raise(reached), o.start.raise(reached)
@@ -268,13 +288,13 @@ func (c *runCursor) advance() (key string, ok bool, err error) {
 		return "", false, nil
 	}
 	if c.aheadKey <= c.key {
-		return "", false, ErrUnfit
+		return "", false, unfitRun{c.run.Writer, "is not in key order"}
 	}
 	c.key, c.list = c.aheadKey, c.list[:0]
 	for bytes := 0; c.aheadKey == c.key; {
 		bytes += len(c.ahead.Path) + len(c.ahead.Value) + typicalEntryBytes
 		if n := len(c.list); bytes > crdt.BulkyBytes && c.key < crdt.SystemPrefix || n > 0 && crdt.CompareSlot(&c.list[n-1], &c.ahead) >= 0 {
-			return "", false, ErrUnfit
+			return "", false, unfitRun{c.run.Writer, "has a document that is bulky, or not in order"}
 		}
 		c.list = append(c.list, c.ahead)
 		if err := c.readAhead(); err != nil {
@@ -293,7 +313,7 @@ func (c *runCursor) readAhead() error {
 			}
 		}
 		if c.aheadKey = c.rows.Text(); c.aheadKey == "" {
-			return ErrUnfit
+			return unfitRun{c.run.Writer, "has an empty key"}
 		}
 		c.contexts.ReadEntry(&c.rows, &c.ahead)
 		if c.ahead.Seq > c.held {

@@ -77,6 +77,11 @@ func TestRunsThatAreShortOrOutOfOrderAreLeftForApply(t *testing.T) {
 	}
 	if taken, err := d.ingest(0, runOf(50, 0, 1, "a", "b"), runOf(51, 0, 1, "b", "a")); len(taken) > 0 || !errors.Is(err, overlay.ErrUnfit) {
 		t.Errorf("of runs out of order it took %v: %v", taken, err)
+	} else if blame, ok := errors.AsType[interface {
+		error
+		Culprit() clock.WriterID
+	}](err); !ok || blame.Culprit() != 51 {
+		t.Errorf("it does not blame the run that was out of order: %v", err)
 	}
 	if left := len(d.disk.Files()) - files; left > 1 { // the list of tables may be new
 		t.Errorf("it left %d files", left)
