@@ -45,6 +45,10 @@ func (t *Tally) merge(other Tally) {
 type Audit struct {
 	Sent  []Tally `json:"sent"`  // by the document's owner
 	Found Tally   `json:"found"` // in the depot's own documents
+	// Counted says that all of those were read, though the rest of the audit may not have followed.
+	// Lacks has a bit for each depot whose last mark the node did not show before that.
+	Counted bool   `json:"counted"`
+	Lacks   []byte `json:"lacks,omitempty"`
 	// Documents counts those, and Conflicted the ones among them whose read has conflicts.
 	Documents  int `json:"documents"`
 	Conflicted int `json:"conflicted"`
@@ -54,17 +58,24 @@ type Audit struct {
 }
 
 // audit has each depot check its own documents on its own node. Equal digests
-// extend what it finds to every node.
+// extend what it finds to every node. If some nodes are left out they cannot do that, and time
+// may be short, so they then come last.
 func (d *depot) audit() {
 	d.say("auditing")
 	d.enter(Audited)
-	audited := d.callTheRoll()
-	d.compareDigests(audited, d.Stopped)
+	audited, own := d.callTheRoll()
+	if len(audited) >= len(d.present()) {
+		d.compareDigests(d.until.digests, audited, d.Stopped)
+	} else {
+		defer d.compareDigests(d.ctx, audited, d.Stopped)
+	}
 	d.step("audit", func() error {
-		audit := &Audit{Sent: d.book.sent}
+		audit := &Audit{Sent: d.book.sent, Lacks: own.Lacks}
 		var err error
 		if place := slices.Index(audited, d.index); place >= 0 {
 			err = d.auditNode(audit, place < auditors)
+		} else if own.Problem == "" {
+			_ = d.auditDocuments(audit) // it is absent already, and Counted tells the rest
 		}
 		if failure := d.until.failure(); failure != nil {
 			return failure
@@ -89,14 +100,14 @@ func (d *depot) auditNode(audit *Audit, isAuditor bool) error {
 
 // compareDigests waits for some nodes to have one digest. If timed is set, the swarm has not converged until they do.
 // It is no breach if they differ while other nodes are behind, or have had less than their minute.
-func (d *depot) compareDigests(among []int, timed bool) {
+func (d *depot) compareDigests(ctx context.Context, among []int, timed bool) {
 	began := time.Now()
 	for try := 0; d.halted == nil; try++ {
 		asked := time.Now()
 		var err error
 		var digest string
 		if slices.Contains(among, d.index) {
-			digest, err = d.takeDigest()
+			digest, err = d.takeDigest(ctx)
 		}
 		d.note(func(r *Record) { r.Digest = digest })
 		all := slices.Compact(slices.Sorted(maps.Values(share(d, "share the digests", digest))))
@@ -120,9 +131,8 @@ func (d *depot) compareDigests(among []int, timed bool) {
 }
 
 // takeDigest returns, with an error, a text that is no other node's.
-func (d *depot) takeDigest() (string, error) {
+func (d *depot) takeDigest(ctx context.Context) (string, error) {
 	var digest api.Digest
-	ctx := d.until.digests
 	if err := d.awaitUntil(ctx, func() error { return d.getJSON(ctx, "/v1/digest", &digest) }); err != nil {
 		return "none from " + nameOf(d.index), err
 	}
@@ -150,10 +160,11 @@ func (d *depot) auditDocuments(audit *Audit) error {
 			d.checkDoc(doc, nil, start)
 		}
 	}
+	audit.Counted = true
 	return nil
 }
 
-// auditTraces reads what the node shows and lists of each traced document.
+// auditTraces reads what the node shows of each traced document, and then what it lists, which takes longer.
 func (d *depot) auditTraces(isAuditor bool) error {
 	docs := []workload.Doc{workload.Board}
 	for owner := range int32(d.Spec.Depots) {
@@ -163,21 +174,28 @@ func (d *depot) auditTraces(isAuditor bool) error {
 			}
 		}
 	}
+	var keys []string
 	for _, doc := range docs {
-		if err := d.auditTrace(d.work.Key(doc), isAuditor); err != nil {
+		key := d.work.Key(doc)
+		switch err := d.auditShown(key, isAuditor); {
+		case err == nil:
+			keys = append(keys, key)
+		case api.CodeOf(err) != api.CodeNotFound: // else it is the board, which most workloads lack, or its owner reports it
+			return err
+		}
+	}
+	for _, key := range keys {
+		if err := d.auditListed(key); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *depot) auditTrace(key string, isAuditor bool) error {
+func (d *depot) auditShown(key string, isAuditor bool) error {
 	ctx, cancel := context.WithTimeout(d.ctx, d.Patience)
 	defer cancel()
 	doc, _, err := d.api.Get(ctx, key)
-	if api.CodeOf(err) == api.CodeNotFound {
-		return nil // it is the board, which most workloads lack, or else its owner reports it
-	}
 	if err == nil && doc.MoreConflicts > 0 {
 		var page api.Page
 		if page, err = d.api.ConflictsPage(ctx, api.Query{Prefix: key, Limit: 1}); len(page.Docs) > 0 && page.Docs[0].Key == key {
@@ -187,30 +205,34 @@ func (d *depot) auditTrace(key string, isAuditor bool) error {
 	if err != nil {
 		return err
 	}
-	var listed [workload.Fields][]workload.Value
 	for f := range workload.Fields {
 		for _, conflict := range doc.Conflicts["/"+f.String()] {
-			listed[f] = append(listed[f], d.work.ParseValue(f, conflict.Value))
+			d.noteListed(key, f, d.work.ParseValue(f, conflict.Value))
 		}
 	}
-	err = d.quarantine(url.Values{"reason": {"superseded"}, "prefix": {key}}, func(entry api.QuarantineEntry) {
+	if isAuditor {
+		d.note(func(r *Record) {
+			r.trace(key).Shown = &Shown{d.values(doc.Doc), gjson.GetBytes(doc.Doc, workload.Counter).Int()}
+		})
+	}
+	return nil
+}
+
+func (d *depot) noteListed(key string, f workload.Field, v workload.Value) {
+	d.note(func(r *Record) { r.trace(key).Listed[f] = append(r.trace(key).Listed[f], v) })
+}
+
+func (d *depot) auditListed(key string) error {
+	err := d.quarantine(url.Values{"reason": {"superseded"}, "prefix": {key}}, func(entry api.QuarantineEntry) {
 		for f, v := range d.values(entry.Doc) {
 			if v != 0 && entry.Key == key {
-				listed[f] = append(listed[f], v)
+				d.noteListed(key, workload.Field(f), v)
 			}
 		}
 	})
 	if problem, ok := errors.AsType[*api.Error](err); ok && problem.Status == http.StatusBadRequest {
 		err = nil // this build has no such list, so it must keep every beaten value as a conflict
 	}
-	d.note(func(r *Record) {
-		if isAuditor {
-			r.trace(key).Shown = &Shown{d.values(doc.Doc), gjson.GetBytes(doc.Doc, workload.Counter).Int()}
-		}
-		if slices.ContainsFunc(listed[:], func(values []workload.Value) bool { return len(values) > 0 }) {
-			r.trace(key).Listed = listed
-		}
-	})
 	return err
 }
 

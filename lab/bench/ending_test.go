@@ -53,6 +53,9 @@ func TestANodeThatIsNotAuditedExcusesOnlyWhatIsInDoubt(t *testing.T) {
 	for _, unspread := range []bool{false, true} {
 		s := newStory()
 		s[2].Absence = &Absence{Depot: 2, Why: "it did not answer", Unspread: unspread}
+		if unspread {
+			s[1].Audit.Lacks = lacking(2).Lacks
+		}
 		s[2].Audit.Found, s[2].trace(storyKey).Listed[workload.Slot] = Tally{}, nil
 		if r := s.judge(); r.Sound() || len(r.Broken) > 0 || r.Audited != 2 || !strings.Contains(r.Report(), "NOT AUDITED depot 2: it did not answer") {
 			t.Errorf("the run should break no rule, name the depot, and not be sound:\n%s", r.Report())
@@ -68,6 +71,48 @@ func TestANodeThatIsNotAuditedExcusesOnlyWhatIsInDoubt(t *testing.T) {
 		if broken := s.judge().Broken; broken[NothingLost].Count != 1 || broken[NothingInvented].Count != 1 {
 			t.Errorf("the others' lost and doubled increments gave %v", broken)
 		}
+	}
+}
+
+func TestWhatWasReadBeforeTheTimeRanOutIsJudged(t *testing.T) {
+	s := newStory()
+	for depot, record := range s {
+		record.Absence, record.Audit.Counted = &Absence{Depot: depot, Why: "its audit failed"}, true
+	}
+	if r := s.judge(); r.Sound() || len(r.Broken) > 0 || r.Counted != 3 || r.TracedDocs != 1 {
+		t.Errorf("the run should break no rule, judge what was read, and not be sound:\n%s", r.Report())
+	}
+	s[1].Audit.Found.Count--
+	s[0].trace(storyKey).Shown.Count++
+	if broken := s.judge().Broken; broken[NothingLost].Count != 1 || broken[NothingInvented].Count != 1 {
+		t.Errorf("a lost and a doubled increment gave %v", broken)
+	}
+}
+
+func TestANetChangeThatIsKnownIsNotedThoughTheTimeHasRunOut(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	known := make(chan int, 1)
+	for range 100 {
+		if known <- 1; receiveBy(ctx, known) != 1 {
+			t.Fatal("it was dropped")
+		}
+	}
+}
+
+func TestNoLimitIsGivenFromOneSideAlone(t *testing.T) {
+	s := small("scatter", Alone)
+	records := make([]*Record, s.Spec.Depots)
+	for depot := range records {
+		records[depot] = newRecord()
+	}
+	records[s.firstAway()].Missed.Stamped = 1 << 20
+	if _, seconds, _ := s.floor(records); seconds != 0 {
+		t.Errorf("without what the stayers missed, it is %.2f s", seconds)
+	}
+	records[0].Missed.Stamped = 1 << 20
+	if _, seconds, _ := s.floor(records); seconds == 0 {
+		t.Error("there is none with both")
 	}
 }
 

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -29,12 +30,22 @@ func (d *depot) measureNetChange() (note func()) {
 	missed, change := d.missed(d.index, d.present(), d.record), make(chan workload.NetChange, 1)
 	go func() { change <- netChange(d.work, missed) }()
 	return func() {
+		measured := receiveBy(d.ctx, change)
+		d.note(func(r *Record) { r.Missed = measured })
+	}
+}
+
+// receiveBy gives up when ctx ends, unless the value is there by then. An audit that runs out of time leaves both ready.
+func receiveBy[T any](ctx context.Context, values <-chan T) (value T) {
+	select {
+	case value = <-values:
+	case <-ctx.Done():
 		select {
-		case measured := <-change:
-			d.note(func(r *Record) { r.Missed = measured })
-		case <-d.ctx.Done():
+		case value = <-values:
+		default:
 		}
 	}
+	return value
 }
 
 // missed lists the writes that a depot could not hear, if it is the first of its cohort that is present.
@@ -85,16 +96,20 @@ func (s *Scenario) groupsByHour() [][]int {
 
 // floor returns the most bytes that any depot needs, and the seconds that the
 // slowest downlink, or else all uplinks together, need for what all depots do.
-// Depots that can only dial out get everything by the hubs' uplinks.
+// Depots that can only dial out get everything by the hubs' uplinks. It returns nothing if only some cohorts were measured.
 func (s *Scenario) floor(records []*Record) (mostBytes int64, seconds float64, setBy string) {
 	var allBytes, allUplinks int64
 	missed := map[int]int64{}
 	for depot, record := range records {
 		missed[s.cohort(depot)] += record.Missed.Stamped
 	}
+	anyMeasured := slices.ContainsFunc(records, func(r *Record) bool { return r.Missed.Stamped > 0 })
 	for depot, record := range records {
 		if record.lost {
 			continue
+		}
+		if anyMeasured && missed[s.cohort(depot)] == 0 {
+			return 0, 0, ""
 		}
 		bytes := missed[s.cohort(depot)]
 		if last := s.Spec.Depots - 1; s.groups(s.Hours - 1)[depot] != s.groups(s.Hours - 1)[last] {

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"maps"
+	"math/big"
 	"slices"
 )
 
@@ -44,6 +45,8 @@ type Result struct {
 	Audited   int       `json:"audited"`
 	Agreeing  int       `json:"agreeing"`
 	Unaudited []Absence `json:"unaudited,omitempty"`
+	// Counted is how many had their own documents' counters judged, though they may not have been audited.
+	Counted int `json:"counted"`
 
 	Acknowledged   int64 `json:"acknowledged"`
 	Shed           int64 `json:"shed"`
@@ -144,9 +147,11 @@ func newResult(scenario Scenario, given map[int]*Record) *Result {
 	j.explain()
 	j.judgeEpochs()
 	j.countAudited()
-	if j.Halted == "" && j.auditor != nil {
+	if j.Halted == "" {
 		j.judgeTallies()
 		j.judgeTraces()
+	}
+	if j.Halted == "" && j.auditor != nil {
 		j.judgeBookings()
 	}
 	return j.Result
@@ -243,16 +248,17 @@ func (j *judge) judgeEpochs() {
 // has read its documents. Each of the others' must still have all that the rest added.
 func (j *judge) judgeTallies() {
 	for owner, record := range j.records {
-		if !record.isAudited() {
+		if !record.isCounted() {
 			continue
 		}
 		var sent Tally
-		for _, sender := range j.records {
+		lacks := new(big.Int).SetBytes(record.Audit.Lacks)
+		for depot, sender := range j.records {
 			if sender.lost {
 				continue
 			}
 			theirs := sender.Audit.Sent[owner]
-			if sender.isUnspread() {
+			if lacks.Bit(depot) == 1 {
 				theirs.Doubtful = theirs.Count
 			}
 			sent.merge(theirs)

@@ -26,8 +26,8 @@ type presence struct {
 	Lacks   []byte `json:",omitempty"` // a bit for each depot whose last mark it does not show
 }
 
-// callTheRoll returns the depots that can be audited, and notes in this one's record if it is not among them.
-func (d *depot) callTheRoll() []int {
+// callTheRoll returns the depots that can be audited, and this one's answer. It notes in the record if this one is not among them.
+func (d *depot) callTheRoll() (audited []int, own presence) {
 	answers := share(d, "call the roll", d.presence())
 	absent := absentees(answers)
 	if absence, ok := absent[d.index]; ok {
@@ -36,7 +36,7 @@ func (d *depot) callTheRoll() []int {
 	if len(absent) > 0 {
 		d.say("%d of %d nodes cannot be audited", len(absent), len(answers))
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(answers)), func(depot int) bool { return absent[depot].Why != "" })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(answers)), func(depot int) bool { return absent[depot].Why != "" }), answers[d.index]
 }
 
 func (d *depot) presence() presence {
@@ -103,6 +103,9 @@ func absentees(answers map[int]presence) map[int]Absence {
 // isAudited is false for a depot that was lost, too.
 func (r *Record) isAudited() bool { return r.Audit != nil && r.Absence == nil }
 
+// isCounted reports that its node's own documents were all read.
+func (r *Record) isCounted() bool { return r.isAudited() || r.Audit != nil && r.Audit.Counted }
+
 func (r *Record) isUnspread() bool { return r.Absence != nil && r.Absence.Unspread }
 
 // countAudited notes who was audited, and how many of those had the commonest digest.
@@ -111,6 +114,9 @@ func (j *judge) countAudited() {
 	for _, record := range j.records {
 		if record.Absence != nil {
 			j.Unaudited = append(j.Unaudited, *record.Absence)
+		}
+		if record.isCounted() {
+			j.Counted++
 		}
 		if record.isAudited() {
 			if j.Audited++; j.auditor == nil {
@@ -137,6 +143,6 @@ func (r *Result) reportAudit(line lineWriter) {
 		line("NOT AUDITED either: %v", others)
 	}
 	if len(r.Unaudited) > 0 {
-		line("    Their documents and lists were not read. The writes of those that had not reached every audited node count as in doubt.")
+		line("    Their lists are not judged, but the counters of %d of them are. A depot's writes count as in doubt at a node that lacked its last ones.", r.Counted-r.Audited)
 	}
 }

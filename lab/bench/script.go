@@ -414,7 +414,7 @@ func (d *depot) join() {
 		d.stopNode(false)
 		return d.startEmpty(d.ctx)
 	})
-	d.compareDigests(d.present(), false)
+	d.compareDigests(d.until.digests, d.present(), false)
 }
 
 // startEmpty deletes a stopped node's data, starts it, and times its join.

@@ -94,10 +94,15 @@ func (d *depot) trace(writes []workload.Write, sent time.Time, acknowledged bool
 
 // judgeTraces holds each traced document to all the depots' writes of it.
 func (j *judge) judgeTraces() {
-	for key, first := range j.auditor.Traces {
-		if first.Shown == nil {
-			continue
+	shown := map[string]*Shown{}
+	for _, record := range j.records { // an auditor may have read them, and then run out of time
+		for key, t := range record.Traces {
+			if t.Shown != nil && shown[key] == nil {
+				shown[key] = t.Shown
+			}
 		}
+	}
+	for key, first := range shown {
 		var all Trace
 		for depot, record := range j.records {
 			if t := record.Traces[key]; t != nil {
@@ -109,7 +114,7 @@ func (j *judge) judgeTraces() {
 			continue
 		}
 		j.TracedDocs++
-		switch count := first.Shown.Count; {
+		switch count := first.Count; {
 		case count < all.Added:
 			j.Broken.add(NothingLost, "%s: %s is %d, after increments of %d", key, workload.Counter, count, all.Added)
 		case len(j.Losses) > 0: // a lost depot may have added more, and replaced any value
@@ -118,7 +123,7 @@ func (j *judge) judgeTraces() {
 		}
 		for f, writes := range all.Last {
 			if len(writes) > 0 && len(j.Losses) == 0 {
-				j.judgeField(fmt.Sprint(key, ": ", workload.Field(f)), first.Shown.Values[f], writes, all.Listed[f])
+				j.judgeField(fmt.Sprint(key, ": ", workload.Field(f)), first.Values[f], writes, all.Listed[f])
 			}
 		}
 	}

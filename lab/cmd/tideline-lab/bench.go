@@ -112,7 +112,7 @@ func benchRejoinCommand() *cobra.Command {
 	flags.DurationVar(&s.FaultsFor, "faults-for", 30*time.Second, "how long after the heal links flap and nodes are killed")
 	flags.DurationVar(&s.Patience, "patience", 5*time.Minute, "how long to wait for the swarm at each step")
 	flags.DurationVar(&b.deadline, "deadline", 0, "end within this long, by stopping the load in time for an audit (default none)")
-	flags.DurationVar(&m.WindUp, "wind-up", 3*time.Minute, "the most time from a stop of the load to the report")
+	flags.DurationVar(&m.WindUp, "wind-up", 5*time.Minute, "the most time from a stop of the load to the report")
 	flags.IntVar(&s.FalseAckEvery, "plant-false-ack", 0, "test the benchmark: acknowledge one in this many of a depot's writes, and drop it")
 	flags.StringVar(&m.Binary, "binary", "", "the tideline to measure (default the one beside this program)")
 	flags.StringVar(&m.SkewedBinary, "skewed-binary", "", "for the outage clocks: a tideline made by scripts/build-skewed")
