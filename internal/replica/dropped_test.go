@@ -115,6 +115,22 @@ func TestADepotsWordOnDroppedValuesDoesNotWaitForItsSurvey(t *testing.T) {
 	}
 }
 
+func TestADepotsWordOnDroppedValuesDoesNotWaitForAStormToEnd(t *testing.T) {
+	c := newComeback(t, 11, 5, nil)
+	stayer, returner := c.stayers[1], c.returners[0]
+	stayer.setStatus("away", "seen")
+	c.part(false)
+	returner.setStatus("away", "beaten")
+	stayer.setStatus("away", "wins")
+	number := stayer.epoch.Number + 1
+	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
+	returner.await("it swaps", func() bool { return returner.epoch.Number >= number })
+	c.world.Run(surveyAfter / 2)
+	if word := stayer.store.WordOf(returner.node.Name, number); word != store.AllListed || !returner.relay.InStorm() {
+		t.Errorf("its word is %d, and the storm goes on: %v", word, returner.relay.InStorm())
+	}
+}
+
 func TestCustodiansListAtOnceWhatADepotCannotFind(t *testing.T) {
 	c, stayer, returner := rivals(t)
 	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })

@@ -79,12 +79,12 @@ func (r *Replica) tendMerge() {
 		t.surveyAt = time.Time{} // or most of a simulated history's faults would be over by then
 	}
 	// Withdrawing can wait for a rejoin to end, and is no use to a node that is alone.
-	t.withdraw.upkeep = !r.cfg.SiftEagerly
 	if r.state != api.StateCurrent || !t.withdraw.ready(r) || r.host.Now().Sub(t.withdraw.ended) < time.Second {
 		return
 	}
 	switch {
-	case r.tendWord(), r.host.Now().Before(t.surveyAt):
+	case r.tendWord(): // it is no upkeep, since others refuse this depot's list until they have it
+	case !r.cfg.SiftEagerly && r.isRushed(), r.host.Now().Before(t.surveyAt):
 	case t.beaten.Len() == 0:
 		if t.surveyDue || t.beaten.Next != "" {
 			r.listSome()

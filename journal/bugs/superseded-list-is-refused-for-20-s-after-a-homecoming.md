@@ -19,7 +19,7 @@ A lost inquiry was suspected first. A build that logged each step, and in which 
 
 ## The fix
 
-The pause holds back only withdrawals. The word is the same one small write for each depot, so at 600 depots it costs no more bytes. It still waits for a storm to end, which is a minute at most.
+The pause holds back only withdrawals. The word is the same one small write for each depot, so at 600 depots it costs no more bytes. It waited for a storm to end as well, until [a later change](../1020-runs-that-went-row-by-row.md#lists-that-were-refused-after-a-storm).
 
 ## The test
 
