@@ -170,29 +170,34 @@ func (t *Transfer) moveOverdue(l *link, now time.Time) bool {
 	}
 	timeout := moveAfter + 2*expected
 	mayRepeat := t.moveCredit > 0 || !now.Before(t.moveDueAt)
+	mayRecall := l.recalls*t.blockBytes < l.window-l.askedBytes
 	for _, other := range t.links {
 		if other == l || len(other.requests) == 0 || now.Sub(other.requests[0].at) <= timeout {
 			continue
 		}
 		silence := now.Sub(other.heardAt)
 		isSilent := silence > max(timeout, 2*t.took)
+		if isSilent && !mayRepeat || !isSilent && !mayRecall {
+			continue
+		}
 		// The latest are the least likely to be on their way already.
 		for _, q := range slices.Backward(other.requests) {
-			m := q.download.set.memberOn(l)
-			if now.Sub(q.at) <= timeout<<q.moves || m == nil || !m.offers(q.download.piece.Index) {
+			if now.Sub(q.at) <= timeout<<q.moves || !isSilent && q.recalledFor != nil {
 				continue
 			}
-			if mayRepeat && isSilent {
+			// This costs the most, and in a storm it is asked of hundreds of requests after each frame.
+			if m := q.download.set.memberOn(l); m == nil || !m.offers(q.download.piece.Index) {
+				continue
+			}
+			if isSilent {
 				t.moveCredit = max(0, t.moveCredit-1)
 				t.moveDueAt = now.Add((moveAfter + 2*t.took) << t.duplicates)
 				q.cancel()
 				q.moveTo(l).waited = silence
-				return true
-			}
-			if !isSilent && q.recalledFor == nil && l.recalls*t.blockBytes < l.window-l.askedBytes {
+			} else {
 				q.recall(l)
-				return true
 			}
+			return true
 		}
 	}
 	return false
