@@ -172,11 +172,18 @@ func all(runs []*unpackable, holds func(*unpackable) bool) bool {
 	return !slices.ContainsFunc(runs, func(next *unpackable) bool { return !holds(next) })
 }
 
-// slowPath is what has yet to be logged of the runs that went row by row.
+// slowPath is what has been logged of the runs that went row by row.
 type slowPath struct {
-	logged   RunBytes
-	loggedAt time.Time
-	lastErr  error
+	logged             RunBytes
+	loggedAt, failedAt time.Time
+}
+
+func (in *receiver) noteFailedTable(err error) {
+	in.stats.FailedTables++
+	if s, now := &in.unpacker.slow, in.host.Now(); now.Sub(s.failedAt) >= slowLogGap {
+		s.failedAt = now
+		in.cfg.Log.Info("could not make a table of some runs", "error", err, "times", in.stats.FailedTables)
+	}
 }
 
 // noteApplied counts a run by the way that it went. It logs once those that went row by row would have been worth a table.
@@ -196,7 +203,7 @@ func (in *receiver) noteApplied(next *unpackable) {
 	failed, declined, tooFew := sum.Failed-s.logged.Failed, sum.Declined-s.logged.Declined, sum.TooFew-s.logged.TooFew
 	if failed+declined+tooFew >= defaultIngestBytes && now.Sub(s.loggedAt) >= slowLogGap {
 		in.cfg.Log.Info("has applied runs row by row", "failed_bytes", failed, "declined_bytes", declined, "too_few_bytes", tooFew,
-			"table_bytes", sum.AsTables-s.logged.AsTables, "last_error", s.lastErr)
-		*s = slowPath{logged: *sum, loggedAt: now}
+			"table_bytes", sum.AsTables-s.logged.AsTables)
+		s.logged, s.loggedAt = *sum, now
 	}
 }

@@ -105,8 +105,7 @@ func (in *receiver) startUnpacking() {
 			k.ingestedAt = began
 		}
 		if job.ingestErr != nil {
-			in.stats.FailedTables++
-			k.slow.lastErr = job.ingestErr
+			in.noteFailedTable(job.ingestErr)
 		}
 		// Those that are done were the first of their writers, so they can go first.
 		rest := slices.DeleteFunc(slices.Clone(k.queue), func(next *unpackable) bool { return next.done })
