@@ -398,6 +398,7 @@ Some numbers were never used.
 | 950 | [Old against new, on one machine](950-old-against-new-on-one-machine.md) |
 | 960 | [Why 43 depots found too few of their dropped values](960-why-43-depots-found-too-few-dropped-values.md) |
 | 961 | [Where a stayer's core went](961-where-a-stayers-core-went.md) |
+| 1020 | [Runs that went row by row](1020-runs-that-went-row-by-row.md) |
 | 1060 | [A shorter manual](1060-a-shorter-manual.md) |
 
 ## Bugs that are fixed
