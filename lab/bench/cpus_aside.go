@@ -1,19 +1,19 @@
 package bench
 
 import (
-	"errors"
+	"fmt"
 	"os"
 )
 
-// SetAsideCPU holds this process to all but one of its processors, and returns that one.
-func SetAsideCPU() (int, error) {
+// SetAsideCPUs holds this process to all but so many of its processors, and returns those.
+func SetAsideCPUs(count int) ([]int, error) {
 	allowed, err := allowedCPUs()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	last := len(allowed) - 1
-	if last < 1 {
-		return 0, errors.New("a node and its load need a processor each")
+	kept := len(allowed) - count
+	if kept < 1 || count < 1 {
+		return nil, fmt.Errorf("cannot set aside %d of %d processors: each node needs one, and so does the load", count, len(allowed))
 	}
-	return allowed[last], keepTo(os.Getpid(), allowed[:last])
+	return allowed[kept:], keepTo(os.Getpid(), allowed[:kept])
 }

@@ -2,16 +2,11 @@ package busy
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
-	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -79,13 +74,7 @@ func (b *Bench) backlog(depot int, t *tape) (crdt.Span, error) {
 			}
 		}
 	}
-	var edited []byte
-	for _, key := range slices.Sorted(maps.Keys(docs)) {
-		for _, e := range crdt.Squash(docs[key]) {
-			edited = crdt.AppendRow(edited, key, &e)
-		}
-	}
-	run.Rows = string(edited) + string(rows) // the swarm's own keys sort last
+	run.Rows = rowsOf(docs) + string(rows) // the swarm's own keys sort last
 	return run, err
 }
 
@@ -110,8 +99,6 @@ func (n *neighbour) tendBacklogs(sinceStart time.Duration) {
 	}
 }
 
-var errNoStore = errors.New("a made-up neighbour has only the backlogs, and the changes in its memory")
-
 // Runs implements [relay.Store].
 func (n *neighbour) Runs(_ context.Context, after []clock.Dot) (runs []crdt.Span, _ error) {
 	for _, d := range after {
@@ -123,14 +110,4 @@ func (n *neighbour) Runs(_ context.Context, after []clock.Dot) (runs []crdt.Span
 		return nil, errNoStore
 	}
 	return runs, nil
-}
-
-// UseKeys implements [relay.Store].
-func (n *neighbour) UseKeys(ctx context.Context, _ epoch.ID, use func(codec.Keys)) error {
-	if n.backlogs.keys == nil {
-		return errNoStore
-	}
-	keys := n.backlogs.keys.Keys(ctx)
-	use(keys)
-	return keys.Err()
 }

@@ -6,10 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/internal/base/epoch"
-	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 )
 
 // afterSwap is for how long waits are put down to a swap.
@@ -61,11 +57,4 @@ func (c *LiveCompaction) report() string {
 	}
 	return fmt.Sprintf("the compaction took %.1f s; after its swap, a read waited up to %d ms, and a write %d\n",
 		c.Took.Seconds(), c.LongestRead.Milliseconds(), c.LongestWrite.Milliseconds())
-}
-
-// follow moves to the node's epoch. It keeps the first cut, which only says what need not be sent.
-func (n *neighbour) follow(id epoch.ID) {
-	n.epoch = id
-	n.mesh.SetSelf(mesh.Self{Genesis: n.tape.Genesis, Epoch: id, Voters: n.tape.Voters, State: api.StateCurrent})
-	n.relay.SetEpoch(id, n.tape.Cut)
 }

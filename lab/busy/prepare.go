@@ -100,10 +100,11 @@ func (b *Bench) loadTape() (t *tape, err error) {
 	return t, nil
 }
 
+// found also has credentials for the largest [Swarm].
 func (b *Bench) found() error {
-	names := []string{depotName}
-	for i := range neighbours {
-		names = append(names, neighbourName(i))
+	var names []string
+	for i := range maxNodes {
+		names = append(names, nodeName(i), neighbourName(i))
 	}
 	if err := credential.NewSwarm(b.dir); err != nil {
 		return err

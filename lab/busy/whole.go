@@ -6,19 +6,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"os/exec"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewater-freight/tideline/api"
-	"github.com/tidewater-freight/tideline/client"
 	"github.com/tidewater-freight/tideline/lab/flood"
 )
 
@@ -71,28 +65,14 @@ func (b *Bench) Whole(m Machine) (result *Whole, err error) {
 			return err
 		}
 		defer func() { err = errors.Join(err, done()) }()
-		log, err := os.Create(b.path(logFile))
+		ctx, stop := context.WithCancel(b.ctx)
+		defer stop()
+		g, ctx := errgroup.WithContext(ctx)
+		node, err := m.start(ctx, g, b.path(copyDir), b.credentialFile(depotName), b.path(logFile))
 		if err != nil {
 			return err
 		}
-		defer log.Close()
-		ctx, stop := context.WithCancel(b.ctx)
-		defer stop()
-		node := exec.CommandContext(ctx, "taskset", "--cpu-list", strconv.Itoa(m.CPU), m.Binary, "serve", "--data", b.path(copyDir),
-			"--credential", b.credentialFile(depotName), "--api", m.APIAddr, "--listen", m.PeerAddr, "--compact-every", "0")
-		node.Stdout, node.Stderr, node.Env = log, log, []string{"PATH=" + os.Getenv("PATH")}
-		if err := node.Start(); err != nil {
-			return err
-		}
-		r := &wholeRun{Bench: b, Machine: m, tape: t, backlogs: backlogs, pid: node.Process.Pid, client: m.newClient()}
-		g, ctx := errgroup.WithContext(ctx)
-		g.Go(func() error {
-			if err := node.Wait(); ctx.Err() == nil {
-				said, _ := os.ReadFile(log.Name())
-				return fmt.Errorf("the node exited by itself (%v); its log ends:\n%s", err, said[max(0, len(said)-2000):])
-			}
-			return nil
-		})
+		r := &wholeRun{Bench: b, Machine: m, process: node, tape: t, backlogs: backlogs}
 		g.Go(func() error {
 			defer stop()
 			return r.play(ctx, g)
@@ -106,10 +86,9 @@ func (b *Bench) Whole(m Machine) (result *Whole, err error) {
 type wholeRun struct {
 	*Bench
 	Machine
+	process
 	tape       *tape
 	backlogs   *backlogs
-	pid        int
-	client     *client.Client
 	neighbours []*neighbour
 	began      atomic.Pointer[time.Time]
 
@@ -124,10 +103,13 @@ func (r *wholeRun) play(ctx context.Context, g *errgroup.Group) error {
 		if err != nil {
 			return err
 		}
-		n.backlogs, r.neighbours = r.backlogs, append(r.neighbours, n)
-		g.Go(func() error { return n.run(ctx) })
+		n.backlogs, n.keys, r.neighbours = r.backlogs, r.backlogs.keys, append(r.neighbours, n)
+		g.Go(func() error { return n.run(ctx, n) })
 	}
-	if err := r.awaitNode(ctx); err != nil {
+	isApart := func() bool {
+		return slices.ContainsFunc(r.neighbours, func(n *neighbour) bool { return !n.linked.Load() })
+	}
+	if err := r.awaitServing(ctx, isApart); err != nil {
 		return err
 	}
 	r.say("playing %d seconds to the node, after %d to warm it", r.Measured, r.Warm)
@@ -165,31 +147,6 @@ func sleepUntil(ctx context.Context, t time.Time) {
 	}
 }
 
-func (r *wholeRun) awaitNode(ctx context.Context) error {
-	for deadline := time.Now().Add(patience); ctx.Err() == nil; sleepUntil(ctx, time.Now().Add(200*time.Millisecond)) {
-		status, err := r.client.Status(ctx)
-		isApart := slices.ContainsFunc(r.neighbours, func(n *neighbour) bool { return !n.linked.Load() })
-		if err == nil && status.State != api.StateJoining && !isApart {
-			return nil
-		}
-		if time.Now().After(deadline) {
-			return errors.Join(fmt.Errorf("the node is %q, and does not serve with all its neighbours", status.State), err)
-		}
-	}
-	return ctx.Err()
-}
-
-// used is the node's seconds of processor time, and its peak of memory.
-func (r *wholeRun) used() (seconds float64, peakBytes uint64, _ error) {
-	process, err := procfs.NewProc(r.pid)
-	if err != nil {
-		return 0, 0, err
-	}
-	stat, err := process.Stat()
-	status, failure := process.NewStatus()
-	return stat.CPUTime(), status.VmHWM, errors.Join(err, failure)
-}
-
 func (r *wholeRun) behind() time.Duration {
 	var late int64
 	for _, n := range r.neighbours {
@@ -216,45 +173,24 @@ func (r *wholeRun) profile(ctx context.Context) error {
 	return err
 }
 
-// askAll makes each request when it is due, whether or not the earlier ones have been answered.
 func (r *wholeRun) askAll(ctx context.Context, began time.Time) {
-	var asking sync.WaitGroup
-	for i := 0; i < (r.Warm+r.Measured)*r.work.Rate && ctx.Err() == nil; i++ {
-		due, t := began.Add(time.Duration(i)*time.Second/time.Duration(r.work.Rate)), r.turn(r.firstRequest()+int64(i))
-		sleepUntil(ctx, due)
-		ask := func(waits *[]time.Duration, request func(context.Context, turn) error) {
-			ctx, cancel := context.WithDeadline(ctx, due.Add(answerLimit))
-			defer cancel()
-			if err := request(ctx, t); i >= r.Warm*r.work.Rate {
-				r.note(waits, time.Since(due), err)
-			}
+	r.ask(ctx, r.Bench, r.firstRequest(), began, func(i int, isWrite bool, wait time.Duration, err error) {
+		if i >= r.Warm*r.work.Rate {
+			r.note(isWrite, wait, err)
 		}
-		asking.Go(func() { ask(&r.result.Writes, r.sendWrite) })
-		asking.Go(func() { ask(&r.result.Reads, r.sendRead) })
-	}
-	asking.Wait()
+	})
 	slices.Sort(r.result.Reads)
 	slices.Sort(r.result.Writes)
 }
 
-func (r *wholeRun) sendWrite(ctx context.Context, t turn) error {
-	_, err := r.client.Batch(ctx, []api.Edit{t.edit})
-	return err
-}
-
-func (r *wholeRun) sendRead(ctx context.Context, t turn) (err error) {
-	if t.read == "" {
-		_, err = r.client.ScanPage(ctx, t.scan)
-	} else {
-		_, _, err = r.client.Get(ctx, t.read)
-	}
-	return err
-}
-
-func (r *wholeRun) note(waits *[]time.Duration, wait time.Duration, err error) {
+func (r *wholeRun) note(isWrite bool, wait time.Duration, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.result.Compaction.note(wait, waits == &r.result.Writes)
+	r.result.Compaction.note(wait, isWrite)
+	waits := &r.result.Reads
+	if isWrite {
+		waits = &r.result.Writes
+	}
 	if *waits = append(*waits, wait); err == nil {
 		return
 	}

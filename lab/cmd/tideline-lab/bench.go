@@ -28,7 +28,7 @@ const (
 )
 
 func benchCommand() *cobra.Command {
-	return parentCommand("bench", "Measure a rejoin, checking every answer", benchRejoinCommand(), benchReportCommand(), benchFleetCommand(), benchRigCommand(), benchBusyCommand(), benchNodeCommand(), benchDataCommand())
+	return parentCommand("bench", "Measure a rejoin, checking every answer", benchRejoinCommand(), benchReportCommand(), benchFleetCommand(), benchRigCommand(), benchBusyCommand(), benchLagCommand(), benchNodeCommand(), benchDataCommand())
 }
 
 // benchFlags are the flags of bench rejoin that are not fields of a Scenario or a Machine.

@@ -140,8 +140,10 @@ var measures = map[string]func(*busyFlags, *busy.Bench) (busyResult, error){
 func (b *busyFlags) runNode(played *busy.Bench) (_ busyResult, err error) {
 	m := b.machine
 	m.APIAddr, m.PeerAddr = fmt.Sprint("127.0.0.1:", b.port), fmt.Sprint("127.0.0.1:", b.port+1)
-	if m.CPU, err = bench.SetAsideCPU(); err != nil {
+	cpus, err := bench.SetAsideCPUs(1)
+	if err != nil {
 		return nil, err
 	}
+	m.CPU = cpus[0]
 	return played.Whole(m)
 }
