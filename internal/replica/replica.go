@@ -292,7 +292,6 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	rc.Log = sc.Log
 	rc.Streaming = r.sync.streaming
 	rc.HasHandedIn = r.hasHandedIn
-	rc.OneCore, rc.AwaitsProcessor = cfg.Cores <= 1, r.awaitsProcessor
 	rc.AllSilent = func() bool { return r.mesh.AllSilent() }
 	r.relay = relay.New(h, rc, &r.sync, r.transfer)
 	r.giver, r.taker = handin.NewGiver(h, handing{r}, r.transfer.Uplink, sc.Log), handin.NewTaker(h, handing{r}, sc.Log)

@@ -32,7 +32,7 @@ func (r *Replica) stage() api.Stage {
 	if r.straggling.target != (epoch.ID{}) {
 		fetch = rejoin.Fetching
 	}
-	adopting := r.isAdopting()
+	adopting := r.chores.superblock.running && r.newest() != r.epoch
 	return plan.Facts{
 		State:     r.state,
 		Company:   r.staging.company,
@@ -46,13 +46,6 @@ func (r *Replica) stage() api.Stage {
 		Rejudging: (adopting || r.compact.Imminent() && !r.compact.IdleFor(votersReturnWithin)) && r.hasManyUndecided(),
 		Sifting:   r.sync.sifting.running.Load() || r.sync.sifting.due.Load() && r.store.HasUnsent(),
 	}.Stage()
-}
-
-func (r *Replica) isAdopting() bool { return r.chores.superblock.running && r.newest() != r.epoch }
-
-// awaitsProcessor is [relay.Config.AwaitsProcessor].
-func (r *Replica) awaitsProcessor() bool {
-	return r.rejoin.Building() || r.isAdopting() || r.taker.IsBusy()
 }
 
 // expectsSwap is [plan.Facts.Behind].

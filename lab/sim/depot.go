@@ -150,8 +150,7 @@ func (d *depot) start() {
 	cfg.Relay.SmallGap = pick[clock.Seq](s, 2, 16, 1024)
 	cfg.Relay.AbridgeAlways = pick(s, false, true, true)
 	if cfg.Store.Writer%4 == 0 { // its live changes wait for the processor, and other frames pass them
-		cfg.Relay.BatchTakes, cfg.Relay.PutsOffEagerly = host.TickEvery/2, cfg.Store.Writer%8 == 0
-		cfg.Relay.HeedsStrain = true
+		cfg.Relay.BatchTakes = host.TickEvery / 2
 	}
 	if s.roomy {
 		cfg.Transfer.BlockBytes, cfg.Store.Overlay.RunBytes = 0, 0

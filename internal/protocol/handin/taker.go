@@ -73,9 +73,6 @@ func NewLeafTaker(h host.Host, s Sink, log *slog.Logger) *Taker {
 // Parcels counts those that have been applied.
 func (t *Taker) Parcels() uint64 { return t.parcels }
 
-// IsBusy reports whether a job is applying some run.
-func (t *Taker) IsBusy() bool { return len(t.applying) > 0 }
-
 // Applying reports whether a job has changes of a writer, which may show even after their link has ended.
 func (t *Taker) Applying(w clock.WriterID) bool { return slices.Contains(t.applying, w) }
 

@@ -107,7 +107,7 @@ func (in *receiver) lull() time.Duration {
 // runs, and its uplinks would have to carry every copy.
 func (o *server) withShare(after []clock.Dot) []clock.Dot {
 	i := slices.IndexFunc(o.packer.waiting, func(s *subscription) bool { return s.writer.id == o.cfg.Self && o.mayOffer(s.peer) })
-	if i < 0 || o.strain.isStrained() {
+	if i < 0 {
 		return after
 	}
 	var lacked []clock.Dot

@@ -47,7 +47,7 @@ func (in *receiver) receiveBatch(p *peer, epochNumber uint64, body string) error
 	if len(body) >= heavyBatchBytes {
 		p.heavyAt = a.at
 	}
-	if len(box.batches) == 0 && in.hasTimeFor(a) {
+	if len(box.batches) == 0 && in.hasTime() {
 		return in.takeTimed(a)
 	}
 	in.stats.BatchesPutOff++
@@ -62,7 +62,7 @@ func (in *receiver) receiveBatch(p *peer, epochNumber uint64, body string) error
 // tendInbox is called at each tick.
 func (in *receiver) tendInbox() {
 	box := &in.inbox
-	for box.spent = 0; len(box.batches) > 0 && in.hasTimeFor(box.batches[0]); {
+	for box.spent = 0; len(box.batches) > 0 && in.hasTime(); {
 		in.takeOldest()
 	}
 }
@@ -87,16 +87,13 @@ func (in *receiver) takeOldest() {
 func (in *receiver) takeTimed(a arrival) error {
 	began := in.host.Now()
 	err := in.takeBatch(a)
-	took := in.host.Now().Sub(began)
-	in.inbox.spent += took
-	in.strain.spent += max(took, in.cfg.BatchTakes)
+	in.inbox.spent += in.host.Now().Sub(began)
 	in.inbox.busyUntil = began.Add(in.cfg.BatchTakes)
 	return err
 }
 
-func (in *receiver) hasTimeFor(a arrival) bool {
-	now := in.host.Now()
-	return in.inbox.spent < host.TickEvery && !now.Before(in.inbox.busyUntil) && !in.strain.putsOff(a.at, now)
+func (in *receiver) hasTime() bool {
+	return in.inbox.spent < host.TickEvery && !in.host.Now().Before(in.inbox.busyUntil)
 }
 
 // isSwamped reports that the node's own processor is what holds its live changes up.

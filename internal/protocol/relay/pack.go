@@ -93,7 +93,6 @@ func (o *server) pack(now time.Time) {
 		run := k.handedIn[0]
 		k.handedIn = slices.Delete(k.handedIn, 0, 1)
 		o.startJob(slices.Insert(k.unpacked, 0, run), nil)
-		o.packingSoleCopy = true
 	}
 	if k.running || len(k.waiting)+len(k.unpacked)+len(k.sequels) == 0 || o.unreadBytes(now) > o.workingBytes() {
 		return
@@ -203,7 +202,6 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 	k.unpacked = nil
 	o.packingOwn = slices.ContainsFunc(after, func(d clock.Dot) bool { return d.Writer == o.cfg.Self }) ||
 		slices.ContainsFunc(runs, func(run scanned) bool { return run.Writer == o.cfg.Self })
-	o.packingSoleCopy = o.packingOwn
 	held := map[clock.WriterID]holding{}
 	for _, d := range after {
 		w := o.byWriter[d.Writer]
@@ -233,7 +231,7 @@ func (o *server) startJob(runs []scanned, after []clock.Dot) {
 		}
 	}, func() {
 		k.running = false
-		o.packingOwn, o.packingSoleCopy = false, false
+		o.packingOwn = false
 		if err != nil {
 			o.cfg.Log.Warn("cannot read changes for a neighbour; will try again", "error", err)
 		}

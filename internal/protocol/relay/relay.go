@@ -22,7 +22,7 @@
 // The parts are:
 //
 //	receive.go, source.go, backfill.go   the receiving half: what to ask for, and of whom
-//	inbox.go, strain.go                  live changes that wait for the processor, and when they should
+//	inbox.go                             live changes that wait for the processor
 //	remnant.go                           what both ends keep of a run through an outage
 //	remainder.go, parent.go              the last of a cut's changes, for a node that an epoch has overtaken
 //	crowd.go                             who packs which run, when many nodes lack the same
@@ -106,16 +106,6 @@ type Config struct {
 	// a use for its inbox. It only slows a real one, so set it only in tests.
 	// See journal/740-a-node-that-is-short-of-processor.md.
 	BatchTakes time.Duration
-	// HeedsStrain lets a node count as strained: see strain.go. It is meant to gain a lone slow node the processor for its catching up,
-	// which has not been shown. It is off because among 600 nearly all were strained at once: their inboxes filled, and they did the same work late.
-	// Turn it on in tests, and to measure a rule that only the slowest few meet. See journal/961-where-a-stayers-core-went.md.
-	HeedsStrain bool
-	// OneCore says that jobs and the loop share a processor. AwaitsProcessor, if set, reports that an epoch or a backlog waits for it.
-	OneCore         bool
-	AwaitsProcessor func() bool
-	// PutsOffEagerly has live changes wait for such work however light they are. It gains the simulator a use for
-	// strain.go. It only delays a real node's changes, so set it only in tests. See journal/851-catching-up-comes-first.md.
-	PutsOffEagerly bool
 	// Streaming, if set, is told of each span just before it is sent from the tail, and not by way of [Store.Runs].
 	Streaming func(crdt.Span)
 	// HasHandedIn, if set, reports that this node's backlog has gone ahead of it, so that nobody needs a run of it from here.
@@ -170,15 +160,12 @@ type shared struct {
 	// parent is nil unless a neighbour straggles. ParentInUse is the one that a job is reading, which closes it if it has been dropped.
 	parent, parentInUse *parent
 
-	tail   tail
-	runs   runCache
-	strain strain
+	tail tail
+	runs runCache
 	// packingOwn says that a job is making a run of this node's own changes. Nobody else can,
 	// and the whole swarm may be waiting for it, so unpacking does not compete with it. See journal 78.
 	// On a node that is swamped that job may take a minute, so there it does.
 	packingOwn bool
-	// packingSoleCopy is that, or the packing of a backlog that was handed in here.
-	packingSoleCopy bool
 }
 
 // New returns a relay with no epoch and no neighbours.

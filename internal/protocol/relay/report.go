@@ -59,7 +59,7 @@ func (r *Relay) sendReport(p *peer, now time.Time) {
 	out.sent = r.millis(now)
 	out.echo = p.unechoed
 	out.held = uint64(now.Sub(p.unechoedAt).Milliseconds())
-	out.price = unitsOf(r.transfer.Uplink.Price() + r.strain.price())
+	out.price = unitsOf(r.transfer.Uplink.Price())
 	if p.owesWarning {
 		out.warning = p.asked
 	}

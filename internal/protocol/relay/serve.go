@@ -159,9 +159,7 @@ func (o *server) tick(now time.Time) {
 	}
 	o.reviewBurst(now)
 	o.resumeHeld()
-	began := o.host.Now()
 	o.sendLive(now)
-	o.strain.spent += o.host.Now().Sub(began)
 	o.pack(now)
 	o.favourLaggards(now)
 }

@@ -116,7 +116,6 @@ func (in *receiver) tick(now time.Time) {
 	in.unpacker.applying = 0
 	in.applyOvertaken()
 	in.tendCargo(now)
-	in.reviewStrain(now)
 	in.tendInbox()
 	if len(in.behind) == 0 {
 		return
