@@ -49,7 +49,10 @@ func (o *Overlay) HoldsOldHistory() bool {
 }
 
 func firstCovered(v *version) int {
-	return slices.IndexFunc(v.layers, func(l layer) bool { return !l.frozen() && l.extent.begunBy(frontier{cut: v.cut}) })
+	v.searched.Do(func() {
+		v.covered = slices.IndexFunc(v.layers, func(l layer) bool { return !l.frozen() && l.extent.begunBy(frontier{cut: v.cut}) })
+	})
+	return v.covered
 }
 
 // Merge rewrites tables until they are as few as [Options.PieceBytes] allows,

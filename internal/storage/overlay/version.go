@@ -51,6 +51,9 @@ type version struct {
 	planned sync.Once
 	plan    []layer // see nextMerge
 
+	searched sync.Once
+	covered  int // see firstCovered
+
 	excerpted sync.Once
 	excerpts  []excerpt // see beyondCut
 }
