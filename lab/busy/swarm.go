@@ -22,7 +22,7 @@ import (
 type Swarm struct {
 	Binary string
 	Nodes  int
-	// CPUs are shared out among the nodes, in turn. They take two ports each, from Port on.
+	// CPUs are shared out among the nodes, in turn. They take two ports each, from Port on, and the next must be free.
 	CPUs []int
 	Port int
 	// Core is the share of its processor that a node has. The last Slow of them have half of that.
@@ -48,8 +48,8 @@ func nodeName(i int) string {
 
 func (s Swarm) check(spec Spec) error {
 	switch {
-	case s.Nodes < 2 || s.Nodes > min(maxNodes, spec.Writers):
-		return fmt.Errorf("there are 2 to %d nodes, not %d", min(maxNodes, spec.Writers), s.Nodes)
+	case s.Nodes < 3 || s.Nodes > min(maxNodes, spec.Writers):
+		return fmt.Errorf("there are 3 to %d nodes, not %d", min(maxNodes, spec.Writers), s.Nodes)
 	case s.Slow < 0 || s.Slow >= s.Nodes:
 		return fmt.Errorf("up to %d nodes can be slow, not %d", s.Nodes-1, s.Slow)
 	case !(s.Core >= 0.1 && s.Core <= 1):
@@ -113,11 +113,15 @@ func (b *Bench) Recover(s Swarm) (result *Recovery, err error) {
 
 func (b *Bench) dataOf(node int) string { return b.path(fmt.Sprint(copyDir, "/", node)) }
 
+// start links each node to two on either side, in a ring. Left to themselves, so few would all be neighbours, and no change would
+// be passed on twice. So they advertise a port on which nothing listens.
 func (r *swarmRun) start(ctx context.Context, g *errgroup.Group) error {
 	addr := func(offset int) string { return fmt.Sprint("127.0.0.1:", r.Port+offset) }
+	peerAddr := func(i int) string { return addr(2*(i%r.Nodes) + 1) }
 	for i := range r.Nodes {
-		m := Machine{Binary: r.Binary, CPU: r.CPUs[i%len(r.CPUs)], APIAddr: addr(2 * i), PeerAddr: addr(2*i + 1)}
-		p, err := m.start(ctx, g, r.dataOf(i), r.credentialFile(nodeName(i)), r.path(nodeName(i)+".log"), "--peer", addr(1), "--uplink", uplink)
+		m := Machine{Binary: r.Binary, CPU: r.CPUs[i%len(r.CPUs)], APIAddr: addr(2 * i), PeerAddr: peerAddr(i)}
+		p, err := m.start(ctx, g, r.dataOf(i), r.credentialFile(nodeName(i)), r.path(nodeName(i)+".log"), "--uplink", uplink,
+			"--peer", peerAddr(i+1), "--peer", peerAddr(i+2), "--advertise", addr(2*r.Nodes))
 		if err != nil {
 			return err
 		}

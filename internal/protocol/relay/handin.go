@@ -39,7 +39,7 @@ func (r *Relay) take(spans []crdt.Span, announce func(*writerState)) error {
 	taken, err := r.in.apply(spans)
 	for i := 0; i < len(spans) && taken; i++ {
 		w := r.byWriter[spans[i].Writer]
-		r.extend(w, spans[i], r.host.Now())
+		r.extend(w, spans[i])
 		w.noteProgress()
 		announce(w)
 	}
@@ -59,7 +59,6 @@ func (r *Relay) NoteHeld() {
 func (r *Relay) PassOn(run crdt.Span) {
 	w, k := r.byWriter[run.Writer], &r.out.packer
 	if w != nil && run.To <= w.have && run.To-run.From > r.cfg.SmallGap && len(k.handedIn) < maxHandedIn {
-		w.pinTail(w.have, r.host.Now())
 		k.handedIn = append(k.handedIn, scanned{Span: run})
 	}
 }

@@ -103,7 +103,9 @@ func (in *receiver) isSwamped(now time.Time) bool {
 
 // mayBeInInbox reports that the changes which a writer's source has owed for so long may have come already.
 // The source must say that it has them, but its clock comes less often than its changes do.
-func (w *writerState) mayBeInInbox(waited time.Duration) bool {
-	p := w.source.peer
-	return p.inInbox > 0 && (w.source.has >= w.wanted || waited < p.timeout()+2*maxClockGap)
+//
+// For a node that is swamped it is enough that the source has any more. Another would repeat all of the writer's that wait here.
+func (in *receiver) mayBeInInbox(w *writerState, waited time.Duration, now time.Time) bool {
+	p, has := w.source.peer, w.source.has
+	return p.inInbox > 0 && (has >= w.wanted || has > w.have && in.isSwamped(now) || waited < p.timeout()+2*maxClockGap)
 }

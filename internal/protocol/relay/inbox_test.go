@@ -56,6 +56,21 @@ func TestANodeThatIsShortOfProcessorGetsNoChangeTwice(t *testing.T) {
 	}
 }
 
+// Its sources differ by more than their timeout, as they do when all are short of processor.
+func TestASwampedNodeKeepsASourceThatIsAheadOfItThoughOthersAreFurther(t *testing.T) {
+	t.Parallel()
+	s, slow, _ := swamp(t, 1)
+	s.Run(30 * time.Second)
+	for _, n := range s.nodes[1:6] {
+		n.cfg.BatchTakes = 35 * time.Millisecond
+	}
+	before := slow.Stats()
+	s.Run(40 * time.Second)
+	if after := slow.Stats(); after.Stalls > before.Stalls {
+		t.Errorf("it left %d sources", after.Stalls-before.Stalls)
+	}
+}
+
 func TestBatchesThatWaitOutlastTheirSendersSwap(t *testing.T) {
 	t.Parallel()
 	s, slow, stopLoad := swamp(t, 1)

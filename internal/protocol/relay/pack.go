@@ -50,7 +50,6 @@ func (o *server) supplyRun(s *subscription) {
 			return
 		}
 	}
-	s.writer.pinTail(s.writer.have, o.host.Now())
 	s.state = packing
 	s.notice = noticePacking
 	s.mention()

@@ -250,8 +250,7 @@ func (in *receiver) applyBatch(p *peer, spans []crdt.Span) error {
 	if err != nil {
 		return err
 	}
-	now := in.host.Now()
-	isLate := now.Sub(p.resumedAt) < host.TickEvery
+	isLate := in.host.Now().Sub(p.resumedAt) < host.TickEvery
 	var w *writerState
 	for _, span := range spans {
 		if w == nil || w.id != span.Writer {
@@ -262,7 +261,7 @@ func (in *receiver) applyBatch(p *peer, spans []crdt.Span) error {
 			if isLate {
 				w.hurryUpTo = max(w.hurryUpTo, span.To)
 			}
-			in.extend(w, span, now)
+			in.extend(w, span)
 			w.noteProgress()
 		case w.source != nil && w.source.peer == p: // its cursor has moved past them
 			w.becomeIdle()

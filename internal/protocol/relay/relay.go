@@ -181,8 +181,8 @@ func New(h host.Host, cfg Config, s Store, t *transfer.Transfer) *Relay {
 		host: h, cfg: cfg, store: s, transfer: t, born: h.Now(),
 		byLink:   map[host.Link]*peer{},
 		byWriter: map[clock.WriterID]*writerState{},
-		tail:     tail{limitBytes: cfg.TailBytes},
 	}
+	c.tail = tail{limitBytes: cfg.TailBytes, isLacked: c.isLacked}
 	r := &Relay{shared: c, in: &receiver{shared: c}, out: &server{shared: c}}
 	c.traffic = t.Register(host.TopicRelay, r.in)
 	r.in.recoverRemnants()
@@ -312,7 +312,7 @@ func (r *Relay) Publish(own []crdt.Span) {
 				w.hurryUpTo = max(w.hurryUpTo, span.To)
 			}
 			w.isOwn, r.out.published = true, clock.Dot{Writer: span.Writer, Seq: span.To}
-			r.extend(w, span, now)
+			r.extend(w, span)
 		}
 	}
 	r.publishedAt = now
@@ -395,6 +395,7 @@ func (r *Relay) Tick() {
 	r.out.tick(now)
 	r.tendParent(now)
 	r.trimRuns(now)
+	r.tail.trim()
 	r.in.trimRemnants()
 	for _, p := range r.peers {
 		r.sendReport(p, now)

@@ -198,7 +198,6 @@ func (u *run) Read(p transfer.Piece) (transfer.Blob, transfer.Availability) {
 func (u *run) pin() {
 	u.usedAt = u.c.host.Now()
 	u.pinnedUntil = u.usedAt.Add(pinTime)
-	u.writer.pinTail(u.to, u.usedAt)
 }
 
 // isOfUseTo reports whether a neighbour may want the run, now or after an earlier one.

@@ -67,8 +67,10 @@ func (o *server) heed(s *subscription, r request) {
 // next cut leaves its receiver unable to fold. Across a long gap they must not, even if
 // the tail has them all, as it does on a depot that was alone for hours: its history is
 // fifty times its net effect.
+//
+// Nor are spared pages streamed to a node that has just fetched the epoch. It lacks as much of every writer, and shares its runs with all who return.
 func (c *shared) isLongGap(w *writerState, at clock.Seq) bool {
-	many := w.have > at+longGap*c.cfg.SmallGap
+	many := w.have > at+longGap*c.cfg.SmallGap || at <= c.cut[w.id] && w.have > at+c.cfg.SmallGap && w.hasSpared(at+1)
 	return many || w.have > at+1 && w.keepsOver(heavyGap*c.liveBytes(), at+1) // one large change is no history
 }
 

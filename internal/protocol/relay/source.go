@@ -202,7 +202,7 @@ func (in *receiver) checkSource(w *writerState, now time.Time) {
 	if isBulk {
 		timeout *= bulkTimeouts << min(w.timeouts, 10)
 	}
-	if waited <= timeout || w.mayBeInInbox(waited) || in.isOwnQueue(p, waited, now) {
+	if waited <= timeout || in.mayBeInInbox(w, waited, now) || in.isOwnQueue(p, waited, now) {
 		return
 	}
 	next := in.cheapest(w, now, func(s *subscription) bool { return s == source })

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 	"sort"
-	"time"
 	"unsafe"
 
 	"github.com/klauspost/compress/s2"
@@ -19,26 +18,24 @@ import (
 // It holds most of a million spans, of which only the newest are ever likely to be
 // read. So each writer's spans lie end to end in pages, with no pointer or index
 // entry of their own, and all but its last two pages are compressed. When the tail
-// is full, the oldest page goes, unless it is pinned.
+// is full, the oldest page goes, unless a neighbour still lacks it.
 //
-// Pinned pages are then spared, in room of their own. If they took the others' room, those writers' subscribers would lapse and need
-// runs, which pin in turn. A swarm could stay in that state, with cuts that few nodes can fold. See journal 850.
+// Such a page is spared, in room of its own. So a neighbour that lags, or has just had a run, can be streamed the rest. Otherwise it would
+// need a run, which costs a scan here and leaves a hole in its own tail, so that its neighbours need runs too. See journal 1000.
 type tail struct {
-	queue             []*writerState // lists a writer once for each page that has not been spared, oldest first
-	bytes, limitBytes int
-	spared            []*writerState // that have such pages, each once
-	sparedBytes       int            // a part of bytes
-	opened            uint64         // pages
-	scratch           []byte
+	// Each queue lists a writer once for each of its pages, oldest first. A writer's spared pages come before its others.
+	queue, spared      []*writerState
+	bytes, sparedBytes int // the second is a part of the first
+	limitBytes         int
+	isLacked           func(*writerState, clock.Seq) bool
+	opened             uint64 // pages
+	scratch            []byte
 }
 
 // history is one writer's part of the tail.
 type history struct {
 	pages  []*page
 	spared int // the first so many
-	// The changes beyond pinnedFrom are kept until pinnedUntil, if there is any room.
-	pinnedFrom  clock.Seq
-	pinnedUntil time.Time
 }
 
 // page is some spans of one writer, rising by To. There may be holes between them.
@@ -57,7 +54,7 @@ const pageOverheadBytes = 96
 
 func (p *page) size() int { return cap(p.data) + pageOverheadBytes }
 
-func (t *tail) add(w *writerState, span crdt.Span, now time.Time) {
+func (t *tail) add(w *writerState, span crdt.Span) {
 	fullBytes := min(pageBytes, t.limitBytes/16)
 	if len(w.pages) == w.spared || len(w.lastPage().data)+len(span.Rows) > fullBytes {
 		t.openPage(w)
@@ -72,7 +69,7 @@ func (t *tail) add(w *writerState, span crdt.Span, now time.Time) {
 	p.to = span.To
 	p.rowBytes += len(span.Rows)
 	t.bytes += p.size()
-	t.trim(now)
+	t.trim()
 }
 
 func (w *writerState) lastPage() *page { return w.pages[len(w.pages)-1] }
@@ -101,45 +98,50 @@ func (t *tail) compress(p *page) {
 	t.bytes += p.size()
 }
 
-// trim drops or spares old pages while the tail is over its limit. Those that are spared may take half as much again.
-func (t *tail) trim(now time.Time) {
+// trim drops or spares old pages while the tail is over its limit. It drops spared ones once they are not lacked, or are too many.
+func (t *tail) trim() {
 	for t.bytes-t.sparedBytes > t.limitBytes {
-		w := t.queue[0]
-		t.queue[0] = nil
-		t.queue = t.queue[1:]
+		w := takeFirst(&t.queue)
 		p := w.pages[w.spared]
 		switch {
 		case p.grown && p == w.lastPage(): // a slow writer's only page may be old and still hold its newest span
 			p.grown, t.queue = false, append(t.queue, w)
-		case p.to > w.pinnedFrom && now.Before(w.pinnedUntil):
-			t.spare(w, p)
+		case w.spared > 0 || t.isLacked(w, p.to):
+			t.compress(p)
+			t.spared, t.sparedBytes = append(t.spared, w), t.sparedBytes+p.size()
+			w.spared++
 		default:
-			t.dropSpared(w)
 			t.dropOldest(w)
 		}
 	}
-	// All of one writer's go together, since a neighbour that lacks the first needs a run in any case.
-	for len(t.spared) > 0 && (t.sparedBytes > max(t.limitBytes/2, leastWorkingBytes) || !now.Before(t.spared[0].pinnedUntil)) {
-		t.dropSpared(t.spared[0])
-	}
-}
-
-func (t *tail) spare(w *writerState, p *page) {
-	t.compress(p)
-	if w.spared++; w.spared == 1 {
-		t.spared = append(t.spared, w)
-	}
-	t.sparedBytes += p.size()
-}
-
-func (t *tail) dropSpared(w *writerState) {
-	if w.spared > 0 {
-		t.spared = slices.DeleteFunc(t.spared, func(other *writerState) bool { return other == w })
-	}
-	for ; w.spared > 0; w.spared-- {
+	for len(t.spared) > 0 {
+		w := t.spared[0]
+		if t.sparedBytes <= max(sparedTails*t.limitBytes, leastWorkingBytes) && t.isLacked(w, w.pages[0].to) {
+			return
+		}
+		takeFirst(&t.spared)
 		t.sparedBytes -= w.pages[0].size()
+		w.spared--
 		t.dropOldest(w)
 	}
+}
+
+func takeFirst(queue *[]*writerState) *writerState {
+	w := (*queue)[0]
+	(*queue)[0] = nil
+	*queue = (*queue)[1:]
+	return w
+}
+
+// isLacked reports that some neighbour is not known to have a change, and will not get it with this epoch. The writer may have been retired.
+func (c *shared) isLacked(w *writerState, seq clock.Seq) bool {
+	lacks := func(s *subscription) bool { return s.has < seq }
+	return c.cut[w.id] < seq && (len(w.subscriptions) < len(c.peers) || slices.ContainsFunc(w.subscriptions, lacks))
+}
+
+// hasSpared reports that a change is older than all but the spared pages.
+func (w *writerState) hasSpared(seq clock.Seq) bool {
+	return w.spared > 0 && seq <= w.pages[w.spared-1].to
 }
 
 func (t *tail) dropOldest(w *writerState) {
@@ -148,20 +150,11 @@ func (t *tail) dropOldest(w *writerState) {
 	w.pages = w.pages[1:]
 }
 
-// pinTail keeps the changes beyond from for a while. A neighbour that is getting
-// a run will ask for those that follow it, and would otherwise need a second run.
-func (w *writerState) pinTail(from clock.Seq, now time.Time) {
-	if now.After(w.pinnedUntil) || from < w.pinnedFrom {
-		w.pinnedFrom = from
-	}
-	w.pinnedUntil = now.Add(pinTime)
-}
-
 func (t *tail) clear() {
 	for _, w := range slices.Concat(t.queue, t.spared) {
 		w.pages, w.spared = nil, 0
 	}
-	*t = tail{limitBytes: t.limitBytes, opened: t.opened}
+	*t = tail{limitBytes: t.limitBytes, isLacked: t.isLacked, opened: t.opened}
 }
 
 func (w *writerState) pagesBeyond(cursor clock.Seq) []*page {

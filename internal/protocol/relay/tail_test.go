@@ -14,6 +14,8 @@ import (
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
+func byNobody(*writerState, clock.Seq) bool { return false }
+
 // fill has that many writers take turns at random, and returns all that each wrote.
 func fill(t *tail, writers []*writerState, changes int) map[*writerState][]crdt.Span {
 	random, written := rand.New(rand.NewPCG(1, 1)), map[*writerState][]crdt.Span{}
@@ -25,7 +27,7 @@ func fill(t *tail, writers []*writerState, changes int) map[*writerState][]crdt.
 	for n := range changes {
 		i := random.IntN(len(writers))
 		span := depots[i].Edit(int64(n / 30))
-		t.add(writers[i], span, time.Time{})
+		t.add(writers[i], span)
 		written[writers[i]] = append(written[writers[i]], span)
 	}
 	return written
@@ -33,7 +35,7 @@ func fill(t *tail, writers []*writerState, changes int) map[*writerState][]crdt.
 
 func TestTheTailKeepsTheNewestSpansCompressed(t *testing.T) {
 	const limit = 1 << 20
-	kept, writers := tail{limitBytes: limit}, make([]*writerState, 10)
+	kept, writers := tail{limitBytes: limit, isLacked: byNobody}, make([]*writerState, 10)
 	written := fill(&kept, writers, 100_000)
 	rowBytes := 0
 	for _, w := range writers {
@@ -54,24 +56,27 @@ func TestTheTailKeepsTheNewestSpansCompressed(t *testing.T) {
 	}
 }
 
-func TestAPinnedWriterKeepsWhatFollowsItsRun(t *testing.T) {
-	kept := tail{limitBytes: 4096}
-	pinned, other := &writerState{id: 1}, &writerState{id: 2}
-	var now time.Time
-	pinned.pinTail(0, now.Add(1))
-	add := func(w *writerState, seq clock.Seq) {
-		kept.add(w, crdt.Span{Writer: w.id, From: seq, To: seq + 1, Rows: "some rows of a change"}, now)
+func TestTheTailSparesWhatIsLackedForAsLongAsThereIsRoom(t *testing.T) {
+	lacked, other := &writerState{id: 1}, &writerState{id: 2}
+	var has, written clock.Seq
+	kept := tail{limitBytes: 4096, isLacked: func(w *writerState, seq clock.Seq) bool { return w == lacked && seq > has }}
+	write := func(changes clock.Seq) {
+		for range changes {
+			for _, w := range []*writerState{lacked, other} {
+				kept.add(w, crdt.Span{Writer: w.id, From: written, To: written + 1, Rows: "some rows of a change"})
+			}
+			written++
+		}
 	}
-	for seq := range clock.Seq(1000) {
-		add(pinned, seq)
-		add(other, seq)
+	if write(1000); lacked.tailFrom() != 0 || other.tailFrom() == 0 || other.tailFrom() > written-20 {
+		t.Errorf("they are kept from %d and %d", lacked.tailFrom(), other.tailFrom())
 	}
-	if pinned.tailFrom() != 0 || len(other.pages) > 0 && other.tailFrom() == 0 {
-		t.Errorf("they are kept from %d and %d", pinned.tailFrom(), other.tailFrom())
+	if write(100_000); kept.bytes > kept.limitBytes+leastWorkingBytes || lacked.tailFrom() > written-5000 {
+		t.Errorf("it holds %d bytes, with the last %d of the changes that are lacked", kept.bytes, written-lacked.tailFrom())
 	}
-	now = now.Add(2 * pinTime)
-	if add(other, 1000); kept.bytes > kept.limitBytes {
-		t.Errorf("once the pin has ended, it holds %d bytes", kept.bytes)
+	has = written
+	if kept.trim(); kept.bytes > kept.limitBytes {
+		t.Errorf("once none is lacked, it holds %d bytes", kept.bytes)
 	}
 }
 
@@ -82,7 +87,7 @@ func BenchmarkTail(b *testing.B) {
 		var before, after runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&before)
-		kept := tail{limitBytes: 1 << 30}
+		kept := tail{limitBytes: 1 << 30, isLacked: byNobody}
 		fill(&kept, make([]*writerState, 600), changes)
 		runtime.GC()
 		runtime.ReadMemStats(&after)
@@ -91,8 +96,7 @@ func BenchmarkTail(b *testing.B) {
 	}
 }
 
-// A run pins its writer's tail wherever it passes. If pinned pages pushed out the other writers' newest, those
-// would need runs too, which would pin them in turn. A node that took such a run could not fold a cut within it.
+// If the pages that are spared pushed out the newest, nodes that never lagged would need runs too. A node that took such a run could not fold a cut within it.
 func TestRunsForANodeThatLagsCostTheOthersNoLiveChanges(t *testing.T) {
 	t.Parallel()
 	const size = 12

@@ -170,8 +170,8 @@ func (s *subscription) index() {
 func (c *shared) position(s *subscription) clock.Seq { return max(s.has, c.cut[s.writer.id]) }
 
 // extend records a span that the store has taken, and keeps it for subscribers.
-func (c *shared) extend(w *writerState, span crdt.Span, now time.Time) {
-	c.tail.add(w, span, now)
+func (c *shared) extend(w *writerState, span crdt.Span) {
+	c.tail.add(w, span)
 	c.advance(w, span.To)
 	c.transfer.Uplink.NoteChange()
 }
