@@ -22,12 +22,11 @@ type origin struct {
 	dueAt   func(clock.Seq) time.Time
 }
 
-// newOrigin makes one for those of the writers whose places leave its number as their remainder.
 func (r *swarmRun) newOrigin(number int, nodeAddr string) (*origin, error) {
 	o := &origin{made: make(chan []crdt.Span, r.Warm+r.Measured+1), dueAt: r.dueAt}
 	o.tape, o.keys, o.clock, o.cut = r.tape, r.keys, r.tape.Cut.Clone(), r.tape.Cut.Clone()
 	for i, w := range r.fleet.ids {
-		if i%r.Nodes != number {
+		if r.entryOf(i) != number {
 			o.cut[w] = math.MaxInt32
 		}
 	}

@@ -1,6 +1,7 @@
 package busy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -41,6 +42,7 @@ type member struct {
 
 	mu          sync.Mutex
 	failed      int
+	failure     error         // the first
 	longestWait time.Duration // since the last look
 }
 
@@ -48,7 +50,7 @@ func (n *member) note(_ int, _ bool, wait time.Duration, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.longestWait = max(n.longestWait, wait); err != nil {
-		n.failed++
+		n.failed, n.failure = n.failed+1, cmp.Or(n.failure, err)
 	}
 }
 
@@ -111,6 +113,12 @@ func (r *swarmRun) watch(ctx context.Context) (*Recovery, error) {
 		}
 		r.say("%7d %6.1f %6.1f %6.1f %6.1f %9.1f %5.0f %5.0f %7.2f %7.2f %6d %5d", second-fed, median(means), slices.Max(means), median(worst), slices.Max(worst),
 			result.SlowLag.Seconds(), median(percents), slices.Max(percents), median(waits), slices.Max(waits), result.Failed, result.PeakBytes>>20)
+	}
+	for i, n := range r.nodes {
+		if n.mu.Lock(); n.failed > 0 {
+			r.say("%d requests failed at %s, the first with: %v", n.failed, nodeName(i), n.failure)
+		}
+		n.mu.Unlock()
 	}
 	return result, ctx.Err()
 }

@@ -154,10 +154,13 @@ func (r *swarmRun) play(ctx context.Context, g *errgroup.Group) (*Recovery, erro
 	defer stop()
 	for i, n := range r.nodes {
 		asking.Go(func() { n.ask(asked, r.Bench, int64(i*(r.Warm+r.Measured)*r.work.Rate), r.began, n.note) })
-		g.Go(func() error { return withhold(ctx, n.pid, 1-n.core) })
+		g.Go(func() error { return ration(ctx, n.pid, n.core) })
 	}
 	return r.watch(ctx)
 }
+
+// entryOf is the node at which a writer's changes enter. It is no slow one, which would hold back far more writers than a real depot can.
+func (r *swarmRun) entryOf(writer int) int { return writer % (r.Nodes - r.Slow) }
 
 // madeAt is when each writer makes a change. It may be called once the fleet has begun.
 func (r *swarmRun) madeAt(seq clock.Seq) time.Time {
@@ -183,7 +186,7 @@ func (r *swarmRun) feed(ctx context.Context) error {
 	for second := 0; err == nil && ctx.Err() == nil; second++ {
 		shares := make([][]crdt.Span, r.Nodes)
 		for i, span := range spans {
-			number := i % r.Writers % r.Nodes
+			number := r.entryOf(i % r.Writers)
 			shares[number] = append(shares[number], span)
 		}
 		for i, o := range r.origins {
