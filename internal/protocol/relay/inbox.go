@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/host"
 )
 
@@ -11,9 +12,14 @@ import (
 // would arrive; and it would take its own delay for its sources', and ask others for the same changes.
 //
 // So the loop gives batches a tick's time at each tick. The rest wait here undecoded, and other frames pass them. See journal 740.
+//
+// Once many wait, the node stops its streams, and asks again when it has applied them all. Its lag then lies in its neighbours'
+// tails, where it costs nothing, and a writer whose gap has become long comes as a run. See journal 1000.
 type inbox struct {
 	batches []arrival // oldest first
 	bytes   int
+	// isDraining says that the streams have been stopped.
+	isDraining bool
 	// spent is how long batches have taken since the last tick.
 	spent time.Duration
 	// busyUntil is ahead only by [Config.BatchTakes].
@@ -31,7 +37,9 @@ type arrival struct {
 }
 
 const (
-	// maxInboxBytes is a minute and a half of the target's load. Beyond it, the sockets fill after all.
+	// Streams are stopped once the inbox has this fraction of [Config.TailBytes]: by default, some 15 s of the target's load.
+	inboxesPerTail = 8
+	// maxInboxBytes leaves room for what is on its way by then. Beyond it, the sockets fill after all.
 	maxInboxBytes = 16 << 20
 	// arrivalBytes is charged on top of each body, so that tiny ones count.
 	arrivalBytes = 128
@@ -60,11 +68,28 @@ func (in *receiver) receiveBatch(p *peer, epochNumber uint64, body string) error
 }
 
 // tendInbox is called at each tick.
-func (in *receiver) tendInbox() {
+func (in *receiver) tendInbox(now time.Time) {
 	box := &in.inbox
 	for box.spent = 0; len(box.batches) > 0 && in.hasTime(); {
 		in.takeOldest()
 	}
+	if len(box.batches) == 0 {
+		box.isDraining = false
+	} else if !box.isDraining && box.bytes > in.cfg.TailBytes/inboxesPerTail && in.isSwamped(now) {
+		box.isDraining = true
+		in.stats.Drains++
+		for _, w := range in.writers {
+			if w.state == streaming {
+				w.becomeIdle()
+				in.watch(w, now)
+			}
+		}
+	}
+}
+
+// mayAsk is about a neighbour that has so many of a writer's changes. While the inbox drains, it may be asked only for a run.
+func (in *receiver) mayAsk(w *writerState, has clock.Seq, r request) bool {
+	return !in.inbox.isDraining || r == requestBackfill && has > w.have+longGap*in.cfg.SmallGap
 }
 
 func (in *receiver) takeOldest() {

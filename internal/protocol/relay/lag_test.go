@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
@@ -36,7 +37,6 @@ func lagEverywhere(t *testing.T, held time.Duration) *swarm {
 	return s
 }
 
-func scansOf(s Stats) uint64  { return s.Scans }
 func runsInOf(s Stats) uint64 { return s.RunsIn }
 
 func TestASwarmThatLagsByAMinuteCatchesUpWithNoScan(t *testing.T) {
@@ -44,7 +44,7 @@ func TestASwarmThatLagsByAMinuteCatchesUpWithNoScan(t *testing.T) {
 	s := lagEverywhere(t, time.Minute)
 	s.Run(30 * time.Second)
 	s.await(s.nodes, 2*time.Second)
-	if scans, runs := s.sum(scansOf), s.sum(runsInOf); scans > 0 || runs > 0 {
+	if scans, runs := s.sum(scans), s.sum(runsInOf); scans > 0 || runs > 0 {
 		t.Errorf("it took %d scans and %d runs", scans, runs)
 	}
 }
@@ -57,7 +57,7 @@ func TestASwarmThatLagsBeyondItsTailsNeedsAboutOneRunForEachGap(t *testing.T) {
 	s.Run(90 * time.Second)
 	s.await(s.nodes, 2*time.Second)
 	if runs := s.sum(runsInOf); runs > gaps*9/8 {
-		t.Errorf("it took %d runs and %d scans for %d gaps", runs, s.sum(scansOf), gaps)
+		t.Errorf("it took %d runs and %d scans for %d gaps", runs, s.sum(scans), gaps)
 	}
 }
 
@@ -78,5 +78,30 @@ func TestANodeThatHasFetchedTheEpochGetsRunsThoughTheTailsHaveItsGaps(t *testing
 	s.await(s.nodes, 20*time.Second)
 	if runs := back.Stats().RunsIn; runs != uint64(len(stayed)) {
 		t.Errorf("it took %d runs for %d gaps", runs, len(stayed))
+	}
+}
+
+// A simulated node takes as long over a large batch as over a small one. So the first keeps up once its gaps have come in large ones.
+func TestANodeThatCannotKeepUpLeavesItsLagInItsNeighboursTails(t *testing.T) {
+	t.Parallel()
+	const seconds, longGapSeconds = 180, longGap * defaultSmallGap / 50
+	for batchTakes, mostRuns := range map[time.Duration]uint64{100 * time.Millisecond: 0, time.Second: (laggingNodes - 1) * seconds / longGapSeconds} {
+		s := newBusySwarm(t)
+		slow := s.nodes[0]
+		slow.cfg.BatchTakes = batchTakes
+		mostBytes, mostLag := 0, clock.Seq(0)
+		for range seconds {
+			s.Run(time.Second)
+			for w, last := range s.all() {
+				mostLag = max(mostLag, last-slow.clock[w])
+			}
+			mostBytes = max(mostBytes, slow.in.inbox.bytes)
+		}
+		if stats := slow.Stats(); stats.Drains == 0 || mostBytes > 2*slow.cfg.TailBytes/inboxesPerTail || mostLag/laggingRate > longGapSeconds*5/4 {
+			t.Errorf("at %v a batch, it drained its inbox %d times, had %d bytes in it, and lagged by %d s", batchTakes, stats.Drains, mostBytes, mostLag/laggingRate)
+		}
+		if runs := s.sum(runsInOf); runs > mostRuns {
+			t.Errorf("at %v a batch, the swarm took %d runs", batchTakes, runs)
+		}
 	}
 }

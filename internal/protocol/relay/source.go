@@ -116,7 +116,7 @@ func (in *receiver) tick(now time.Time) {
 	in.unpacker.applying = 0
 	in.applyOvertaken()
 	in.tendCargo(now)
-	in.tendInbox()
+	in.tendInbox(now)
 	if len(in.behind) == 0 {
 		return
 	}
@@ -124,7 +124,7 @@ func (in *receiver) tick(now time.Time) {
 	in.unpack()
 	in.chosenBytes, in.crowd.offered = 0, 0
 	in.behind = slices.DeleteFunc(in.behind, func(w *writerState) bool {
-		if w.state == idle && !w.awaitsOffer || now.Sub(w.reviewedAt) >= reviewEvery {
+		if w.state == idle && !w.awaitsOffer && !in.inbox.isDraining || now.Sub(w.reviewedAt) >= reviewEvery {
 			w.isBehind = in.review(w, now)
 		}
 		if w.state >= backfilling {
@@ -160,7 +160,7 @@ func (in *receiver) review(w *writerState, now time.Time) (stillBehind bool) {
 	case w.state == backfilling, w.state == awaitingRun && most == 0:
 		w.becomeIdle()
 		return true
-	case most == 0:
+	case most == 0, !in.mayAsk(w, most, requestBackfill):
 	case w.state == idle:
 		in.seek(w, most, now)
 	default:
@@ -181,9 +181,9 @@ func (in *receiver) survey(w *writerState) (most clock.Seq, anyAhead bool) {
 	return most, anyAhead
 }
 
-// subscribe makes s the writer's source, unless it is nil.
+// subscribe makes s the writer's source, unless it is nil or may not be asked now.
 func (in *receiver) subscribe(w *writerState, s *subscription, r request, now time.Time) {
-	if s == nil {
+	if s == nil || !in.mayAsk(w, s.has, r) {
 		return
 	}
 	w.becomeStreaming(s, r, now)

@@ -18,8 +18,8 @@ type Stats struct {
 	ControlBytesIn, SpanBytesIn, RunBytesIn                                   uint64
 	// SpansIn were applied, runs included. WastedSpans were repeats, or came out of turn.
 	SpansIn, WastedSpans, WastedSpanBytes uint64
-	// BatchesPutOff came while the loop had no time for them.
-	BatchesPutOff uint64
+	// BatchesPutOff came while the loop had no time for them. Drains are the times that they were so many that it stopped its streams.
+	BatchesPutOff, Drains uint64
 	// RunsIn were downloaded whole. WastedRunBytes came, and were never applied.
 	RunsIn, WastedRunBytes, UnpackJobs uint64
 	// Applied is the bytes of those that were applied. FailedTables were begun for some of them, in vain.
