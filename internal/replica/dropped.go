@@ -36,11 +36,23 @@ const lookAheadEvery = 250 * time.Millisecond
 // lookAhead searches an epoch for this depot's dropped values while it arrives.
 func (r *Replica) lookAhead() {
 	c, id, b := &r.tidying.lookAhead, r.rejoin.Target(), r.rejoin.Builder()
-	if b == nil || !c.ready(r) || r.host.Now().Sub(c.ended) < lookAheadEvery {
+	if !c.ready(r) || r.host.Now().Sub(c.ended) < lookAheadEvery {
 		return
 	}
-	if drops := b.Manifest().Drops; len(drops) > 0 && drops[len(drops)-1].Epoch > r.epoch.Number {
+	if b == nil {
+		r.expectDrops()
+	} else if drops := b.Manifest().Drops; len(drops) > 0 && drops[len(drops)-1].Epoch > r.epoch.Number {
 		c.start(r, "look for dropped values", func(ctx context.Context) error { r.store.LookAhead(ctx, id, b); return nil }, nil)
+	}
+}
+
+// expectDrops begins that search while others fold a homecoming's shards, since the fetch will want all of the processor.
+func (r *Replica) expectDrops() {
+	t := &r.tidying
+	if value, plan, isLull := r.homecoming.Lull(t.expected); isLull {
+		if t.expected = value; len(plan.Dropping) > 0 {
+			t.lookAhead.start(r, "look for values that may be dropped", func(ctx context.Context) error { r.store.ExpectDrops(ctx, plan); return nil }, nil)
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/protocol/paxos"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -26,6 +27,8 @@ const docsPerListing = 4096
 
 type tidying struct {
 	close, withdraw, sift, lookAhead chore
+	// expected is the last draft for which it has looked ahead.
+	expected paxos.ValueID
 	// A writer closes its running totals once in each epoch, or when it has [crdt.ManyTotals].
 	// Doing so more often would give every busy counter more totals in the overlay.
 	closeDue bool

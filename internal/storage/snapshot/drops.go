@@ -28,12 +28,20 @@ func (m *Manifest) dropsAfter(parent *Manifest, plan epoch.Plan) (list []Drop) {
 	if len(plan.Dropping) == 0 || !parent.forgets() {
 		return list
 	}
-	own := Drop{Epoch: m.Number, Plan: plan.ID()}
-	for _, from := range plan.Dropping {
+	return append(list, Drop{Epoch: m.Number, Plan: plan.ID(), Backlogs: parent.backlogsIn(m.Number, m.Cut, plan.Dropping)})
+}
+
+// BacklogsOf lists those that a plan names for this epoch's successor.
+func (m *Manifest) BacklogsOf(plan epoch.Plan) []crdt.Backlog {
+	return m.backlogsIn(m.Number+1, plan.Cut, plan.Dropping)
+}
+
+func (m *Manifest) backlogsIn(number uint64, cut clock.Vector, dropping []clock.Dot) (all []crdt.Backlog) {
+	for _, from := range dropping {
 		w := from.Writer
-		own.Backlogs = append(own.Backlogs, crdt.Backlog{Epoch: m.Number, Writer: w, From: from.Seq, To: max(from.Seq, m.Cut[w]), Shared: from.Seq < parent.Cut[w]})
+		all = append(all, crdt.Backlog{Epoch: number, Writer: w, From: from.Seq, To: max(from.Seq, cut[w]), Shared: from.Seq < m.Cut[w]})
 	}
-	return append(list, own)
+	return all
 }
 
 // DropIn returns that of an epoch, which is empty if there was none or it was too long ago.

@@ -21,18 +21,24 @@ import (
 
 // ownBacklogs returns this depot's of which something was dropped, in the epochs after one.
 func (s *Store) ownBacklogs(v *view.View, m *snapshot.Manifest, after uint64) (own []crdt.Backlog) {
-	madeHere := s.OwnChanges()
+	isOwn := s.madeHere(v)
 	for _, d := range m.Drops {
 		for _, b := range d.Backlogs {
-			if d.Epoch <= after || b.Dropped.Count == 0 {
-				continue
-			}
-			if name, _ := v.NodeOf(b.Writer); name == s.cfg.Name || madeHere[b.Writer] > 0 { // after an error it has none
+			if d.Epoch > after && b.Dropped.Count > 0 && isOwn(b.Writer) {
 				own = append(own, b)
 			}
 		}
 	}
 	return own
+}
+
+// madeHere tells this depot's writers from the others.
+func (s *Store) madeHere(v *view.View) func(clock.WriterID) bool {
+	changes := s.OwnChanges()
+	return func(w clock.WriterID) bool {
+		name, _ := v.NodeOf(w) // after an error it has none
+		return name == s.cfg.Name || changes[w] > 0
+	}
 }
 
 // listDropped lists this depot's values that folds have dropped, up to an epoch, and says how that went.
@@ -66,7 +72,7 @@ func (s *Store) listDropped(ctx context.Context, next *snapshot.Snapshot) (findi
 	} else if failure != nil || err != nil {
 		d.found = crdt.Tally{}
 	}
-	s.cfg.Log.Info("listed the values that folds have dropped", "dropped", d.want.Count, "found", d.found.Count, "same", d.found == d.want, "ahead", gone != nil, "took", s.cfg.Now().Sub(began))
+	s.cfg.Log.Info("listed the values that folds have dropped", "dropped", d.want.Count, "found", d.found.Count, "same", d.found == d.want, "ahead", gone != nil, "expected", d.wasExpected, "took", s.cfg.Now().Sub(began))
 	if d.found != d.want && m.Number-shown <= uint64(len(m.Ancestors)) {
 		if err := s.noteSurplus(m.Number, own, d.like.Search, d.hasListed); err != nil {
 			return finding{}, err
@@ -151,6 +157,7 @@ type droppedSearch struct {
 	want, found, ended crdt.Tally
 	ofEnded            []Superseded
 	endedBytes         int
+	wasExpected        bool // see [ahead]
 }
 
 // entriesAt overwrites a buffer with a key's entries, if there are any.

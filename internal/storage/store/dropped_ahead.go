@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 
@@ -14,10 +15,11 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot/column"
+	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// To find its dropped values a depot reads nearly all of a snapshot, which takes about 2 s at full size. A fetch waits
-// for the link and not the processor. So the search goes on while the ranges arrive, and only the listing is left for the swap.
+// To find its dropped values a depot reads its whole overlay and nearly all of a snapshot, which takes about 6 s at full size.
+// So it gathers its suspects while others fold, and searches for them while the ranges arrive. Only the listing is left for the swap.
 
 // maxSuspectBytes bounds the memory for that. A depot with more values searches as it adopts the epoch.
 const maxSuspectBytes = 64 << 20
@@ -27,6 +29,7 @@ var errManySuspects = errors.New("too many values to search for ahead")
 type lookingAhead struct {
 	mu sync.Mutex
 	ahead
+	expected suspects // until a search takes them, or an epoch is adopted
 }
 
 // ahead is a search of an epoch that is being built.
@@ -38,6 +41,8 @@ type ahead struct {
 	// gone has those that the range lacks, each followed by its winner.
 	gone  [][]byte
 	found crdt.Tally
+	// wasExpected says that [Store.ExpectDrops] had found the suspects.
+	wasExpected bool
 }
 
 // LookAhead searches the ranges that a builder has so far for this depot's dropped values. If it fails, [Store.Adopt] does that instead.
@@ -46,7 +51,7 @@ func (s *Store) LookAhead(ctx context.Context, id epoch.ID, b *snapshot.Builder)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.id != id {
-		a.ahead = s.gatherSuspects(ctx, b.Manifest())
+		a.ahead = s.startAhead(ctx, b.Manifest())
 		a.id = id
 	}
 	c := b.Cursor(ctx)
@@ -57,7 +62,24 @@ func (s *Store) LookAhead(ctx context.Context, id epoch.ID, b *snapshot.Builder)
 	}
 }
 
-func (s *Store) gatherSuspects(ctx context.Context, m *snapshot.Manifest) ahead {
+// ExpectDrops does most of that work for a plan that is still being folded in shards. The store must have all of its cut but the bundles.
+func (s *Store) ExpectDrops(ctx context.Context, plan epoch.Plan) {
+	a := &s.ahead
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.expected = suspects{}
+	if v, err := s.layers(); err == nil {
+		defer v.Close()
+		isOwn := s.madeHere(v)
+		own := slices.DeleteFunc(v.Snapshot.Manifest().BacklogsOf(plan), func(b crdt.Backlog) bool { return b.From == b.To || !isOwn(b.Writer) })
+		a.expected = s.gatherSuspects(ctx, v, own, plan.Cut)
+	}
+}
+
+// startAhead needs the lock.
+func (s *Store) startAhead(ctx context.Context, m *snapshot.Manifest) ahead {
+	found := s.ahead.expected
+	s.ahead.expected = suspects{}
 	v, err := s.layers()
 	if err != nil {
 		return ahead{}
@@ -67,25 +89,60 @@ func (s *Store) gatherSuspects(ctx context.Context, m *snapshot.Manifest) ahead 
 	if len(a.own) == 0 || len(m.Ranges) == 0 {
 		return ahead{}
 	}
-	rng, bytes := 0, 0
-	err = s.eachUnreplaced(ctx, v.Overlay, mentioning(ctx, v.Overlay, a.own, m.Cut), a.own, m.Cut, func(doc crdt.Doc) error {
-		for rng < len(m.Ranges)-1 && m.Ranges[rng].Last < doc.Key {
+	if a.wasExpected = found.serve(v.Epoch(), a.own, m.Cut); !a.wasExpected {
+		found = s.gatherSuspects(ctx, v, a.own, m.Cut)
+	}
+	if shown, _ := s.Epoch(); !found.serve(shown, a.own, m.Cut) {
+		return ahead{}
+	}
+	var e crdt.Entry
+	for rng, r := 0, wire.NewReader(column.StringOf(found.rows)); r.Len() > 0; {
+		row, key := r.Rest(), crdt.SkimRow(r, &e)
+		for rng < len(m.Ranges)-1 && m.Ranges[rng].Last < key {
 			rng++
 		}
-		bytes -= cap(a.suspects[rng])
+		if slices.ContainsFunc(a.own, func(b crdt.Backlog) bool { return b.Writer == e.Writer }) {
+			a.suspects[rng] = append(a.suspects[rng], row[:len(row)-r.Len()]...)
+		}
+	}
+	return a
+}
+
+// suspects is the values of some backlogs that nothing in a cut has replaced. Its zero value serves no search.
+type suspects struct {
+	on       epoch.ID
+	backlogs []crdt.Backlog
+	cut      clock.Vector
+	rows     []byte // in the order of their keys
+}
+
+// serve reports whether they are all that a search needs. Some of their backlogs may have lost nothing.
+func (found *suspects) serve(on epoch.ID, backlogs []crdt.Backlog, cut clock.Vector) bool {
+	return found.on == on && maps.Equal(found.cut, cut) && !slices.ContainsFunc(backlogs, func(b crdt.Backlog) bool {
+		same := func(had crdt.Backlog) bool { return had.Writer == b.Writer && had.From == b.From && had.To == b.To }
+		return !slices.ContainsFunc(found.backlogs, same)
+	})
+}
+
+func (s *Store) gatherSuspects(ctx context.Context, v *view.View, own []crdt.Backlog, cut clock.Vector) suspects {
+	if len(own) == 0 {
+		return suspects{}
+	}
+	found := suspects{on: v.Epoch(), backlogs: own, cut: cut}
+	err := s.eachUnreplaced(ctx, v.Overlay, mentioning(ctx, v.Overlay, own, cut), own, cut, func(doc crdt.Doc) error {
 		for _, e := range doc.Entries {
 			e.CausalContext = nil
-			a.suspects[rng] = crdt.AppendRow(a.suspects[rng], doc.Key, &e)
+			found.rows = crdt.AppendRow(found.rows, doc.Key, &e)
 		}
-		if bytes += cap(a.suspects[rng]); bytes > maxSuspectBytes {
+		if len(found.rows) > maxSuspectBytes {
 			return errManySuspects
 		}
 		return nil
 	})
-	if shown, _ := s.Epoch(); err != nil || shown != v.Epoch() {
-		return ahead{}
+	if err != nil {
+		return suspects{}
 	}
-	return a
+	return found
 }
 
 // mentioning is [asOf] with little but the entries that are by the backlogs' writers, or name them.
@@ -134,9 +191,9 @@ func (a *ahead) search(rng int, next *snapshot.Cursor) error {
 func (s *Store) finishAhead(d *droppedSearch, own []crdt.Backlog) (gone [][]byte) {
 	s.ahead.mu.Lock()
 	a := s.ahead.ahead
-	s.ahead.ahead = ahead{id: d.view.Epoch()}
+	s.ahead.ahead, s.ahead.expected = ahead{id: d.view.Epoch()}, suspects{}
 	s.ahead.mu.Unlock()
-	if a.id != d.view.Epoch() || !slices.Equal(a.own, own) {
+	if d.wasExpected = a.wasExpected; a.id != d.view.Epoch() || !slices.Equal(a.own, own) {
 		return nil
 	}
 	for rng, rows := range a.suspects {

@@ -189,6 +189,25 @@ func TestASearchAheadListsNothingBeforeTheEpochIsAdoptedNorWhatIsOverwrittenMean
 	}
 }
 
+func TestSuspectsThatWereGatheredForAPlanServeOnlyItsEpoch(t *testing.T) {
+	for _, isSamePlan := range []bool{true, false} {
+		returner, folder, listed := beatenAway(t, 0)
+		var log strings.Builder
+		returner.cfg.Log = slog.New(slog.NewTextHandler(&log, nil))
+		returner.crash()
+		_, m := folder.Epoch()
+		plan := epoch.Plan{Cut: m.Cut, Dropping: []clock.Dot{{Writer: m.Drops[0].Backlogs[0].Writer}}}
+		if !isSamePlan {
+			plan.Dropping[0].Seq++ // it leaves out the value that is dropped
+		}
+		returner.ExpectDrops(t.Context(), plan)
+		noError(t, returner.adoptFrom(folder, func(id epoch.ID, b *snapshot.Builder) { returner.LookAhead(t.Context(), id, b) }))
+		if !slices.Equal(*listed, []string{`a/s="early" by lima`}) || !strings.Contains(log.String(), fmt.Sprint("ahead=true expected=", isSamePlan)) {
+			t.Errorf("it lists %q, and logs %s", *listed, &log)
+		}
+	}
+}
+
 func TestASurplusOutlastsARestart(t *testing.T) {
 	returner, folder, _ := beatenAway(t, 0)
 	_, err := folder.Write([]api.Edit{{Op: api.Delete, Key: "a"}, {Op: api.Delete, Key: "b"}}, "")
