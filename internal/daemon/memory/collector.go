@@ -39,7 +39,10 @@ type use struct {
 }
 
 func limitFor(b Budget, u use) int64 {
-	spare := max(u.live/spareDivisor, sparePerScanned*u.scanned)
+	// A heap that has outgrown the budget is that of a node which folds or fetches, and is short of processor. So from two
+	// thirds of the budget on, the room grows as fast as the heap, until it is half the budget. See journal 1010.
+	hardPressed := min(u.live-int64(b)/2, int64(b)/2)
+	spare := max(u.live/spareDivisor, sparePerScanned*u.scanned, hardPressed)
 	return max(int64(b)-programBytes, u.other+u.live+spare)
 }
 

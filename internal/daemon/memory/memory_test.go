@@ -29,6 +29,14 @@ func TestBudgets(t *testing.T) {
 	}
 }
 
+func TestOnlyAHeapThatOutgrowsTheBudgetGetsMoreThanAQuarterToSpare(t *testing.T) {
+	for live, want := range map[int64]int64{100: 720, 500: 720, 600: 816, 768: 1152, 1200: 1584, 2000: 2500} {
+		if got := limitFor(Standard, use{live: live << 20}) >> 20; got != want {
+			t.Errorf("with %d MiB live the limit is %d, want %d", live, got, want)
+		}
+	}
+}
+
 func TestTheLimitMakesRoomForALargeHeapAndFallsAgain(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer debug.SetMemoryLimit(math.MaxInt64)
