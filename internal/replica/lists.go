@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/protocol/aside"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
+	"github.com/tidewater-freight/tideline/internal/protocol/mesh"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -41,12 +42,23 @@ func (r *Replica) holders() (members []aside.Member) {
 		return nil
 	}
 	// A depot that cannot be dialled has only hubs for neighbours, and those should not keep every list.
-	isHub := r.members.List().Find(r.cfg.Store.Name).Hub
-	for _, m := range r.Members() {
-		listing := r.members.List().Find(m.Name)
+	isHub, touch := r.members.Listing().Hub, r.mesh.Touch()
+	var upstreams []mesh.Neighbour
+	if r.leaf != nil {
+		upstreams = r.leaf.Neighbours()
+	}
+	members = slices.Grow(members, len(r.members.List()))
+	for _, m := range r.members.List() {
+		if !m.HasJoined() && !m.Removed {
+			continue
+		}
+		inTouch, neighbour := touch(m.Name)
+		if slices.ContainsFunc(upstreams, func(n mesh.Neighbour) bool { return n.Name == m.Name }) {
+			inTouch, neighbour = true, true
+		}
 		members = append(members, aside.Member{
-			Name: m.Name, Run: uint64(listing.Writer), InTouch: m.InTouch || r.leaf != nil && r.leaf.InTouch(m.Name), Removed: m.Removed,
-			Neighbour: m.Neighbour, Near: m.Neighbour && isHub,
+			Name: m.Name, Run: uint64(m.Writer), InTouch: inTouch || r.leaf != nil && r.leaf.InTouch(m.Name), Removed: m.Removed,
+			Neighbour: neighbour, Near: neighbour && isHub,
 		})
 	}
 	// A leaf keeps no list. Its lapsed values are looked after as a removed depot's are.

@@ -48,7 +48,7 @@ func (m *Mesh) Presence() []Presence {
 			Lag:         d.lag,
 			LastHeard:   d.heard,
 			Neighbour:   d.links > 0,
-			InTouch:     d.present(now, horizon) && !d.isTooOld(),
+			InTouch:     d.isInTouch(now, horizon),
 			Awaited:     d.heard.IsZero() && now.Sub(d.joinedAt) < horizon,
 			Reachable:   d.isHub(),
 			Version:     d.version,
@@ -57,6 +57,23 @@ func (m *Mesh) Presence() []Presence {
 	}
 	slices.SortFunc(list, func(a, b Presence) int { return strings.Compare(a.Name, b.Name) })
 	return list
+}
+
+// Touch returns a look-up of [Presence.InTouch] and [Presence.Neighbour], for use at once. It spares the making of the whole list.
+func (m *Mesh) Touch() func(name string) (inTouch, neighbour bool) {
+	now, horizon := m.host.Now(), m.horizon()
+	m.sightSelf(now)
+	return func(name string) (inTouch, neighbour bool) {
+		d := m.directory.byName[name]
+		if d == nil || d.removed {
+			return false, false
+		}
+		return d.isInTouch(now, horizon), d.links > 0
+	}
+}
+
+func (d *depot) isInTouch(now time.Time, horizon time.Duration) bool {
+	return d.present(now, horizon) && !d.isTooOld()
 }
 
 // isTooOld reports a release that this node cannot link to. Word of it still comes through nodes that speak to both.
