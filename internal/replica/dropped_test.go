@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/protocol/compact"
 	"github.com/tidewater-freight/tideline/internal/protocol/homecoming"
 	"github.com/tidewater-freight/tideline/internal/protocol/lapsed"
@@ -260,8 +261,14 @@ func restoreTwice(t *testing.T, isCopied, isLater bool, wait time.Duration) (isS
 }
 
 // A depot that is slow to get the epoch has meanwhile joined the cut's changes with later ones. Its search then misses
-// the tail's dropped values that have since been overwritten, so custodians list them all.
+// the tail's dropped values that have since been overwritten, so custodians list them all. They need not, if it has looked at the draft.
 func TestADepotThatHasWrittenMuchSinceTheCutListsJustWhatAQuickOneWould(t *testing.T) {
+	t.Parallel()
+	t.Run("it looks late", func(t *testing.T) { writeMuchSinceTheCut(t, false, 3) })
+	t.Run("it has looked at the draft", func(t *testing.T) { writeMuchSinceTheCut(t, true, 0) })
+}
+
+func writeMuchSinceTheCut(t *testing.T, hasLooked bool, wantStoodIn uint64) {
 	c, stayer, returner := rivalsWith(t, func(i int, d *depot) {
 		if i == 1 {
 			d.overlay.MemtableChanges = 200
@@ -272,14 +279,17 @@ func TestADepotThatHasWrittenMuchSinceTheCutListsJustWhatAQuickOneWould(t *testi
 	c.healUntil(func(s homecoming.Stats) bool { return s.Shards > 0 })
 	c.world.Isolate(stayer.node)
 	stayer.setStatus("rewritten", "after the cut")
+	if !hasLooked {
+		stayer.store.ExpectDrops(t.Context(), epoch.Plan{}) // so that it forgets what it has found
+	}
 	for i := range 2000 {
 		stayer.increment(fmt.Sprint("busy", i))
 		c.world.Run(5 * time.Millisecond)
 	}
 	c.world.Heal()
 	c.converge(c.all, len(c.all))
-	if stoodIn := c.awaitNoSpools(); stoodIn != 3 {
-		t.Errorf("custodians listed %d values, and not the stayer's three", stoodIn)
+	if stoodIn := c.awaitNoSpools(); stoodIn != wantStoodIn {
+		t.Errorf("custodians listed %d of the stayer's values, and not %d", stoodIn, wantStoodIn)
 	}
 	stayer.await("it has dealt with its surplus", func() bool { surplus, _ := stayer.store.Surplus(); return surplus == nil })
 	if listed := stayer.spellListed(); !slices.Equal(listed, []string{`parent="beaten"`, `tail="beaten"`}) {
