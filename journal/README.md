@@ -400,6 +400,8 @@ Some numbers were never used.
 | 961 | [Where a stayer's core went](961-where-a-stayers-core-went.md) |
 | 1020 | [Runs that went row by row](1020-runs-that-went-row-by-row.md) |
 | 1060 | [A shorter manual](1060-a-shorter-manual.md) |
+| 1070 | [The return on 600 nodes, after the collapse](1070-the-return-on-600-nodes-after-the-collapse.md) |
+| 1071 | [A fleet of 3,000 sites](1071-a-fleet-of-3000-sites.md) |
 
 ## Bugs that are fixed
 
