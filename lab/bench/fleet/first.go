@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,7 +43,7 @@ func (s *Scenario) makeFirst(ctx context.Context, dir string, now time.Time, sha
 		FS: disk, Name: s.nameOf(0), Writer: founder, Now: time.Now, Wall: func() time.Time { return now }, Log: slog.New(slog.DiscardHandler),
 		Applied: func([]crdt.Span) {}, Superseded: func([]store.Superseded) error { return nil },
 	}
-	if _, err := replica.Found(ctx, cfg, sha256.Sum256([]byte(now.UTC().String())), s.documents(0, 1)); err != nil {
+	if _, err := replica.Found(ctx, cfg, sha256.Sum256([]byte(now.UTC().String())), s.firstSite); err != nil {
 		return epoch.ID{}, err
 	}
 	cfg.Writer = 2 * founder
@@ -61,12 +62,32 @@ func (s *Scenario) makeFirst(ctx context.Context, dir string, now time.Time, sha
 	return snap.ID(), moveTo(ctx, st, snap)
 }
 
-// documents yields those of the sites from one up to another.
-func (s *Scenario) documents(from, to int) iter.Seq2[importer.Document, error] {
-	return func(yield func(importer.Document, error) bool) {
+// firstSite yields that one's documents.
+func (s *Scenario) firstSite(yield func(importer.Document, error) bool) {
+	for doc := range s.Docs {
+		text, err := json.Marshal(s.firstDocument(0, doc))
+		if !yield(importer.Document{Key: keyOf(0, doc), Doc: text}, err) {
+			return
+		}
+	}
+}
+
+// created yields the documents of the sites from one up to another. They differ in two values only, and to parse each would take twice as long.
+func (s *Scenario) created(from, to int, change clock.Dot, now time.Time) iter.Seq2[crdt.Doc, error] {
+	return func(yield func(crdt.Doc, error) bool) {
+		text, _ := json.Marshal(document{Seal: "seal", Note: "note"}) // which cannot fail
+		pattern, err := crdt.Import(text, change, now.UnixMilli())
 		for n := from * s.Docs; n < to*s.Docs; n++ {
-			text, err := json.Marshal(s.firstDocument(n/s.Docs, n%s.Docs))
-			if !yield(importer.Document{Key: keyOf(n/s.Docs, n%s.Docs), Doc: text}, err) {
+			d, entries := s.firstDocument(n/s.Docs, n%s.Docs), slices.Clone(pattern)
+			for i := range entries {
+				switch e := &entries[i]; e.Value {
+				case `"seal"`:
+					e.Value = `"` + d.Seal + `"`
+				case `"note"`:
+					e.Value = `"` + d.Note + `"`
+				}
+			}
+			if !yield(crdt.Doc{Key: keyOf(n/s.Docs, n%s.Docs), Entries: entries}, err) {
 				return
 			}
 		}
@@ -106,14 +127,7 @@ func (s *Scenario) foldTheRest(ctx context.Context, st *store.Store, now time.Ti
 	join := parent.NewJoin(plan, count)
 	defer join.Close()
 	m, err := joinAll(ctx, join, shards, func(shard int) iter.Seq2[crdt.Doc, error] {
-		return func(yield func(crdt.Doc, error) bool) {
-			for doc, err := range s.documents(firstOf(shard), firstOf(shard+1)) {
-				entries, failure := crdt.Import(doc.Doc, change, now.UnixMilli())
-				if !yield(crdt.Doc{Key: doc.Key, Entries: entries}, errors.Join(err, failure)) {
-					return
-				}
-			}
-		}
+		return s.created(firstOf(shard), firstOf(shard+1), change, now)
 	})
 	if err != nil {
 		return nil, err

@@ -174,12 +174,15 @@ func until(ctx context.Context, what string, holds func() bool) error {
 	return nil
 }
 
+// batchEdits is as in the main benchmark.
+const batchEdits = 100
+
 // requestPatience bounds a client's request. The end of a step does not cut one short, since that would leave a write in doubt.
 const requestPatience = 2 * time.Minute
 
 // write fails the site after an error, since nobody then knows what it has written.
 func (s *site) write(edits []api.Edit) error {
-	for batch := range slices.Chunk(edits, 500) {
+	for batch := range slices.Chunk(edits, batchEdits) {
 		ctx, cancel := context.WithTimeout(s.life, requestPatience)
 		_, err := s.api.Batch(ctx, batch)
 		if cancel(); err != nil {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -62,7 +63,10 @@ func (s *Scenario) rateOf(st *stream) float64 {
 }
 
 // effect is that of some edits on one document. Set is zero if none of them has set its field.
-type effect struct{ set, added int }
+type effect struct {
+	set, added int
+	last       int // the number of the last
+}
 
 // effects is the net effect of a stream's edits from one up to another. A document's chance falls as its rank rises, and three edits in ten increment.
 func (s *Scenario) effects(st *stream, from, to int) map[int]effect {
@@ -78,17 +82,19 @@ func (s *Scenario) effects(st *stream, from, to int) map[int]effect {
 		} else {
 			e.set = 1 + random.IntN(999_999)
 		}
+		e.last = n
 		all[doc] = e
 	}
 	return all
 }
 
+// editsOf gives them in the order of their last edits. In the order of their keys, their changes' numbers and times would cost nothing to send.
 func (s *Scenario) editsOf(st *stream, from, to int) (edits []api.Edit) {
 	all, field := s.effects(st, from, to), "status"
 	if st.IsOffice {
 		field = "order"
 	}
-	for _, doc := range slices.Sorted(maps.Keys(all)) {
+	for _, doc := range slices.SortedFunc(maps.Keys(all), func(a, b int) int { return all[a].last - all[b].last }) {
 		if e := all[doc]; e.set != 0 {
 			edits = append(edits, api.Edit{Op: api.Patch, Key: keyOf(st.Site, doc), Doc: fmt.Appendf(nil, `{%q:%d}`, field, e.set)})
 		}
@@ -102,7 +108,7 @@ func (s *Scenario) editsOf(st *stream, from, to int) (edits []api.Edit) {
 // netChangeBytes is the size of those edits' net effect, with its keys, compressed.
 func (s *Scenario) netChangeBytes(st *stream, from, to int) int {
 	var text []byte
-	for _, e := range s.editsOf(st, from, to) {
+	for _, e := range slices.SortedStableFunc(slices.Values(s.editsOf(st, from, to)), func(a, b api.Edit) int { return strings.Compare(a.Key, b.Key) }) {
 		text = append(append(text, e.Key...), e.Doc...)
 	}
 	return len(zstd.EncodeTo(nil, text))
