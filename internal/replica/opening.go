@@ -15,7 +15,7 @@ func (r opener) Position() (id epoch.ID, cut, held clock.Vector) {
 	if r.manifest == nil {
 		return epoch.ID{}, nil, nil
 	}
-	return r.epoch, r.manifest.Cut, r.sync.Clock()
+	return r.epoch, r.manifest.Cut, r.sync.wholeClock()
 }
 
 // Own implements [opening.Node].

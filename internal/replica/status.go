@@ -167,7 +167,7 @@ type Stats struct {
 // Stats returns the present figures.
 func (r *Replica) Stats() Stats {
 	s := r.stats
-	s.Own = r.store.Clock()[r.store.Writer()]
+	s.Own = r.store.Seq(r.store.Writer())
 	unshared := r.Unshared()
 	s.Unshared, s.Unsent = unshared.Changes, unshared.Unsent
 	s.Joined = r.catchup.Stage() == catchup.Joined

@@ -104,8 +104,12 @@ func (s *syncStore) ForgetKeys() {
 }
 
 // Clock implements [relay.Store].
-func (s *syncStore) Clock() clock.Vector {
-	c := s.Store.Clock()
+func (s *syncStore) Clock() clock.Vector { return s.asPublished(s.BeyondCut()) }
+
+// wholeClock has the cut's writers too.
+func (s *syncStore) wholeClock() clock.Vector { return s.asPublished(s.Store.Clock()) }
+
+func (s *syncStore) asPublished(c clock.Vector) clock.Vector {
 	if c[s.self] > s.published {
 		c[s.self] = s.published
 	}

@@ -72,7 +72,7 @@ func (r *Replica) onlyHere() api.Unshared {
 		return u
 	}
 	own := r.store.OwnChanges()
-	others := slices.DeleteFunc(slices.Sorted(maps.Keys(r.store.Clock().Beyond(r.manifest.Cut))), func(w clock.WriterID) bool { return own[w] > 0 })
+	others := slices.DeleteFunc(slices.Sorted(maps.Keys(r.store.BeyondCut())), func(w clock.WriterID) bool { return own[w] > 0 })
 	r.relaying.shared = nil // the neighbour that had them may be the very depot that made them, and have gone since
 	relayed, seconds := r.countUnshared(&r.relaying, others, r.store.Repairs.Unlisted())
 	u.Relayed, u.Seconds = relayed, max(u.Seconds, seconds)
@@ -86,19 +86,19 @@ func (r *Replica) isOnlyDepot() bool {
 
 // countUnshared adds some writers' unshared changes to those that are stranded, and says how old the oldest may be.
 func (r *Replica) countUnshared(s *sharing, writers []clock.WriterID, stranded uint64) (count uint64, seconds float64) {
-	now, all, alone := r.host.Now(), r.store.Clock(), r.isOnlyDepot()
+	now, alone := r.host.Now(), r.isOnlyDepot()
 	held, shared := clock.Vector{}, clock.Vector{}
 	for _, writer := range writers {
-		known := s.shared[writer]
+		known, last := s.shared[writer], r.store.Seq(writer)
 		if r.epochWasShared() || alone {
 			known = max(known, r.manifest.Cut[writer])
 		}
-		inDoubt := int(max(all[writer], known) - known)
+		inDoubt := int(max(last, known) - known)
 		acked := sort.Search(inDoubt, func(i int) bool {
 			return !r.ackedByAnother(clock.Dot{Writer: writer, Seq: known + clock.Seq(i) + 1})
 		})
-		held[writer], shared[writer] = all[writer], known+clock.Seq(acked)
-		count += r.store.CountChanges(writer, shared[writer], all[writer])
+		held[writer], shared[writer] = last, known+clock.Seq(acked)
+		count += r.store.CountChanges(writer, shared[writer], last)
 	}
 	if !alone {
 		s.shared = shared

@@ -209,7 +209,7 @@ func (r feeding) Epoch() (id epoch.ID, cut clock.Vector, serves bool) {
 // Clock implements [rounds.Source].
 func (r feeding) Clock() clock.Vector {
 	r.publishOwn()
-	return r.sync.Clock()
+	return r.sync.wholeClock()
 }
 
 // Runs implements [rounds.Source].

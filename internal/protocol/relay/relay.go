@@ -64,6 +64,7 @@ import (
 
 // Store is the replica whose changes are relayed.
 type Store interface {
+	// Clock may leave out the writers that are no further than the epoch's cut.
 	Clock() clock.Vector
 	// Apply runs on the loop. An error means "not now", unless it wraps
 	// [wire.ErrMalformed], which blames the sender. The store may have taken some

@@ -131,7 +131,7 @@ func (t *Tracker) answerGoal(link host.Link, depot string, q question) {
 		return
 	}
 	t.showOwnWrites(link, depot)
-	g := goal{question: q, grade: t.grade(), epoch: t.epoch.Number, changes: t.store.Clock().Beyond(t.manifest.Cut)}
+	g := goal{question: q, grade: t.grade(), epoch: t.epoch.Number, changes: t.store.BeyondCut()}
 	if q.joining {
 		g.offers = t.mayBeBy(depot, t.relay.Offers())
 		t.askForAuthors()

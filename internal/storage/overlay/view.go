@@ -64,6 +64,15 @@ func (v *View) Clock() clock.Vector {
 	return all
 }
 
+// BeyondCut is the part of [View.Clock] that the cut lacks, without any overlay beside it. An old swarm's cut has far more writers.
+func (v *View) BeyondCut() clock.Vector {
+	beyond := make(clock.Vector, len(v.clock.slots))
+	for w := range v.clock.slots {
+		beyond[w] = v.clock.seq(w)
+	}
+	return beyond
+}
+
 // getter is the scratch space of one Get.
 type getter struct {
 	joiner joiner

@@ -71,7 +71,13 @@ func primeWriters(m *Manifest) *primedWriters {
 	}
 	w.recent.Number = m.Number
 	for age := range min(m.Cuts.Len(), column.RecentCuts) {
-		w.recent.Cuts = append(w.recent.Cuts, cutBefore(m, age))
+		cut := slices.Clone(w.cuts) // for a frozen writer it may be more than it was
+		for id, by := range m.Cuts.AdvanceSince(m.Cuts.Len() - age) {
+			if at := w.positions[id]; at > 0 {
+				cut[at] -= by
+			}
+		}
+		w.recent.Cuts = append(w.recent.Cuts, cut)
 	}
 	return w
 }
@@ -92,15 +98,6 @@ func (w primedWriters) rank(m *Manifest) *primedWriters {
 	}
 	w.ranked = slices.SortedStableFunc(slices.Values(w.ranked), func(a, b uint32) int { return cmp.Compare(order[a], order[b]) })
 	return &w
-}
-
-// cutBefore is the cut of some epochs before m's, by position. For a frozen writer it may be more.
-func cutBefore(m *Manifest, epochs int) []clock.Seq {
-	cut, since := []clock.Seq{0}, m.Cuts.AdvanceSince(m.Cuts.Len()-epochs)
-	for _, id := range m.Writers {
-		cut = append(cut, m.Cut[id]-since[id])
-	}
-	return cut
 }
 
 // primedDots is a coder of changes that is kept from one range to the next.

@@ -270,6 +270,13 @@ func (s *Store) Clock() clock.Vector {
 	return v.Clock()
 }
 
+// BeyondCut returns the changes held that the snapshot lacks. Its cost does not grow with the swarm's age.
+func (s *Store) BeyondCut() clock.Vector {
+	v := s.overlay.View()
+	defer v.Close()
+	return v.BeyondCut()
+}
+
 // Health is the state of the disk, for operators.
 type Health struct {
 	Overlay       overlay.Stats
