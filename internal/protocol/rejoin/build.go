@@ -61,7 +61,7 @@ func (f *fetch) openShelved() {
 			encoded = encodeManifest(s)
 		}
 	}, func() { f.result = found }, func() {
-		f.shelved = false
+		f.shelved, f.wasShelved = false, true
 		if found != nil {
 			f.learn(found.Manifest(), encoded)
 		} else {
@@ -79,10 +79,16 @@ func (f *fetch) prepare() {
 		builder *snapshot.Builder
 		missing = map[int]uint64{} // the epoch to build on, by range
 		err     error
+		shelved bool
 	)
+	mayBeShelved := !f.wasShelved && idOf(f.base) != f.id
 	f.job(func(ctx context.Context) {
 		if old != nil {
 			old.Close()
+		}
+		// The node's own fold may just have ended. A builder would take that for a repair, and read every byte of it.
+		if shelved = mayBeShelved && f.r.shelf.SoonSound(f.id); shelved {
+			return
 		}
 		builder, err = f.r.shelf.Build(ctx, manifest, f.base)
 		if err != nil {
@@ -95,6 +101,8 @@ func (f *fetch) prepare() {
 	}, func() { f.builder = builder }, func() {
 		if err != nil {
 			f.fail(fmt.Errorf("prepare to build: %w", err))
+			return
+		} else if f.shelved = shelved; shelved {
 			return
 		}
 		f.phase = Fetching

@@ -38,6 +38,7 @@ type fetch struct {
 	unrecorded bool      // it has verified some since
 	meter      meter
 	shelved    bool // the store may hold the snapshot already
+	wasShelved bool // it has been looked for there
 	manifest   *snapshot.Manifest
 	encoded    transfer.Blob // the manifest as it is sent
 	vetted     bool

@@ -189,6 +189,23 @@ func TestWhatIsOnTheShelfNeedsNoPeer(t *testing.T) {
 	w.await(3, d)
 }
 
+func TestAFoldThatEndsJustAfterAFetchHasBegunIsTakenAsItIs(t *testing.T) {
+	w := smallWorld(t, slow)
+	source, d := w.holder(3).base, w.add(2)
+	d.get(3)
+	b := must(d.shelf.Build(t.Context(), source.Manifest(), d.base))
+	for _, rng := range b.Missing() {
+		if err := b.Apply(t.Context(), rng, 0, must(source.Difference(t.Context(), rng, 0))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	folded := must(b.Finish(t.Context()))
+	b.Close()
+	if w.await(3, d); d.got != folded {
+		t.Error("the fetch has read the snapshot through, and made a second copy of its index")
+	}
+}
+
 func TestProgressSurvives(t *testing.T) {
 	for name, trouble := range map[string]func(w *world, d *depot){
 		"a long cut": func(w *world, d *depot) {

@@ -190,6 +190,13 @@ func (s *Shelf) Sound(id epoch.ID) bool {
 	return l != nil && !l.damaged && (l.snapshot == nil || !l.snapshot.Damaged())
 }
 
+// SoonSound is [Shelf.Sound], once any index that is being written has been. That takes seconds for a large snapshot.
+func (s *Shelf) SoonSound(id epoch.ID) bool {
+	s.disk.Lock()
+	defer s.disk.Unlock()
+	return s.Sound(id)
+}
+
 func (s *Shelf) sortedListings() []*listing {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
