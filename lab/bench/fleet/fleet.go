@@ -132,8 +132,8 @@ func (s *Scenario) coresOf(site int) int {
 	return map[kind]int{hub: s.HubCores, depot: s.DepotCores, ship: 1}[s.kindOf(site)]
 }
 
-// victim is the hub that dies at the heal.
-const victim = 1
+// victim is the hub that dies at the heal. The first hub and secondVoter are the voters at the start, and the others dial them.
+const victim, secondVoter = 1, 2
 
 // upstreamsOf lists the hubs that a site dials. Ships that stay and ships that leave are spread alike.
 func (s *Scenario) upstreamsOf(site int) []int {

@@ -148,7 +148,7 @@ func (p *report) shares() {
 
 func (p *report) costs() {
 	p.spreadRow("computing just before the heal, % of a core", 0, func(c Record) float64 { return 100 * c.ComputingBefore / p.Scenario.Margin.Seconds() })
-	p.spreadRow("until done: processor, s", 1, func(c Record) float64 { return c.Return.Processor.Seconds() })
+	p.spreadRow("until all were done: processor, s", 1, func(c Record) float64 { return c.Return.Processor.Seconds() })
 	p.spreadRow("  received, kB", 0, func(c Record) float64 { return float64(c.Return.ReceivedBytes) / 1e3 })
 	p.spreadRow("  sent, kB", 0, func(c Record) float64 { return float64(c.Return.SentBytes) / 1e3 })
 	p.spreadRow("its own net change, kB", 0, func(c Record) float64 { return float64(c.NetChangeBytes) / 1e3 })

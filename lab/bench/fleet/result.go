@@ -73,7 +73,7 @@ type Record struct {
 	// Reached is how long after the heal it reached each phase, or zero. LastLacked is a mark.
 	Reached    [phases]time.Duration
 	LastLacked string
-	// Return is what it spent until it was done.
+	// Return is what it spent until the last site was done.
 	Return                Usage
 	UpToNinety, UntilDone Shares
 	// ComputingBefore is its processor's seconds during the margin.

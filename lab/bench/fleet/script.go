@@ -60,10 +60,10 @@ func (r *run) prepare() {
 		s.port.Change(func(c *link.Conditions) { c.Peers, c.DialOnly = peers, r.kindOf(s.index) != hub })
 	}
 	r.step("start the full nodes", func(site int) bool { return site < r.full() }, func(ctx context.Context, s *site) error {
-		if err := s.launch(); err != nil || s.index != 0 {
+		if err := s.launch(); err != nil || s.index != 0 && s.index != secondVoter {
 			return err
 		}
-		return until(ctx, "it takes a vouch", func() bool { return s.api.Vouch(ctx, s.name()) == nil }) // it is the only voter, on a copy
+		return until(ctx, "it takes a vouch", func() bool { return s.api.Vouch(ctx, s.name()) == nil }) // since it votes, and runs on a copy
 	})
 	r.step("start the ships", everyone, func(ctx context.Context, s *site) error {
 		if r.kindOf(s.index) == ship {

@@ -139,7 +139,7 @@ func (s *site) launch() error {
 		argv, dials = append(argv, "--listen", peerAddr(s.index), "--compact-every", "0", "--memory", memory), "--peer"
 	}
 	if s.kindOf(s.index) == hub {
-		hubs = slices.DeleteFunc([]int{0, 2}, func(other int) bool { return other == s.index })
+		hubs = slices.DeleteFunc([]int{0, secondVoter}, func(other int) bool { return other == s.index })
 	}
 	for _, hub := range hubs {
 		argv = append(argv, dials, peerAddr(hub))
@@ -174,15 +174,20 @@ func until(ctx context.Context, what string, holds func() bool) error {
 	return nil
 }
 
-// batchEdits is as in the main benchmark.
-const batchEdits = 100
+// batchEdits is how many edits of a played hour go in one request. A backlog must have over a thousand changes, or it would not travel as a real one does.
+func (s *site) batchEdits() int {
+	if s.isAway(s.index) {
+		return 8
+	}
+	return 100 // as in the main benchmark
+}
 
 // requestPatience bounds a client's request. The end of a step does not cut one short, since that would leave a write in doubt.
 const requestPatience = 2 * time.Minute
 
 // write fails the site after an error, since nobody then knows what it has written.
 func (s *site) write(edits []api.Edit) error {
-	for batch := range slices.Chunk(edits, batchEdits) {
+	for batch := range slices.Chunk(edits, s.batchEdits()) {
 		ctx, cancel := context.WithTimeout(s.life, requestPatience)
 		_, err := s.api.Batch(ctx, batch)
 		if cancel(); err != nil {

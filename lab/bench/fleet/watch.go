@@ -122,8 +122,8 @@ func (s *site) sumUp(healed time.Time, ninety time.Duration) error {
 			}
 			if after < c.done() {
 				c.UntilDone.add(shares)
-				c.Return = now.since(s.samples[0].Usage)
 			}
+			c.Return = now.since(s.samples[0].Usage)
 			timeline += fmt.Sprintf("%.0f,%d,%d,%d,%d\n", after.Seconds(), spent.Processor.Milliseconds(), spent.ReceivedBytes/1e3, spent.SentBytes/1e3, before.lacking)
 		}
 	})
