@@ -127,7 +127,7 @@ func (t *table) openRuns() (err error) {
 		t.keptMemBytes += k.MemBytes() + 4*len(k.pages)
 		if next.add(k, buf); next.isFull() || len(t.runs) == len(t.kept) {
 			x := next.finish()
-			t.places, t.keptMemBytes = append(t.places, x), t.keptMemBytes+x.memBytes()
+			t.places, t.keptMemBytes = append(t.places, x), t.keptMemBytes+x.memBytes()+t.spellShared(x)
 		}
 	}
 	return nil

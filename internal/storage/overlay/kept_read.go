@@ -88,6 +88,9 @@ func (g *keptGetter) add(s *excerpt, key string) (err error) {
 		return nil
 	}
 	for _, x := range s.table.places {
+		if g.addShared(s, x) {
+			continue
+		}
 		for w := x.from(g.place); w.place == g.place && err == nil; {
 			k := x.runs[w.take()]
 			if wanted, ok := s.wants(k); ok {

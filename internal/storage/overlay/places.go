@@ -11,7 +11,8 @@ type placeIndex struct {
 	// A bucket is 256 places. Starts has each one's first link, and then the number of links.
 	starts []uint32
 	// A link is the low byte of a place, and then a run's number. Each bucket's are in order.
-	links []uint16
+	links  []uint16
+	shared sharedRows
 }
 
 const noPlace = math.MaxInt
