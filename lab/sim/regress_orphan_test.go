@@ -97,6 +97,7 @@ func TestADroppedEntryTakesAValueThatALostChangeHadReplaced(t *testing.T) {
 				s.partitionFor(forGood, b, c)
 				write(a, api.Delete, ``)
 				write(c, api.Patch, `{"a":"v1","b":"v2"}`)
+				b.feedFrom(c) // its source may have been a
 				s.partitionFor(forGood, b)
 				write(b, api.Patch, `{"a":null}`)
 				// Under a new writer it drops the entry, and only that change outlives it.
