@@ -18,8 +18,9 @@ import (
 type inbox struct {
 	batches []arrival // oldest first
 	bytes   int
-	// isDraining says that the streams have been stopped.
+	// isDraining says that the streams have been stopped, at stoppedAt.
 	isDraining bool
+	stoppedAt  time.Time
 	// spent is how long batches have taken since the last tick.
 	spent time.Duration
 	// busyUntil is ahead only by [Config.BatchTakes].
@@ -41,6 +42,8 @@ const (
 	inboxesPerTail = 8
 	// maxInboxBytes leaves room for what is on its way by then. Beyond it, the sockets fill after all.
 	maxInboxBytes = 16 << 20
+	// Until it is empty, runs are asked for only in the first askingLasts of each askEvery. One scan then serves many.
+	askEvery, askingLasts = 30 * time.Second, time.Second
 	// arrivalBytes is charged on top of each body, so that tiny ones count.
 	arrivalBytes = 128
 	// A node is swamped once a batch has waited for swampedAfter.
@@ -76,7 +79,7 @@ func (in *receiver) tendInbox(now time.Time) {
 	if len(box.batches) == 0 {
 		box.isDraining = false
 	} else if !box.isDraining && box.bytes > in.cfg.TailBytes/inboxesPerTail && in.isSwamped(now) {
-		box.isDraining = true
+		box.isDraining, box.stoppedAt = true, now
 		in.stats.Drains++
 		for _, w := range in.writers {
 			if w.state == streaming {
@@ -89,7 +92,8 @@ func (in *receiver) tendInbox(now time.Time) {
 
 // mayAsk is about a neighbour that has so many of a writer's changes. While the inbox drains, it may be asked only for a run.
 func (in *receiver) mayAsk(w *writerState, has clock.Seq, r request) bool {
-	return !in.inbox.isDraining || r == requestBackfill && has > w.have+longGap*in.cfg.SmallGap
+	isRun := r == requestBackfill && has > w.have+longGap*in.cfg.SmallGap
+	return !in.inbox.isDraining || isRun && in.host.Now().Sub(in.inbox.stoppedAt)%askEvery < askingLasts
 }
 
 func (in *receiver) takeOldest() {

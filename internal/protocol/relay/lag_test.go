@@ -97,7 +97,7 @@ func TestANodeThatCannotKeepUpLeavesItsLagInItsNeighboursTails(t *testing.T) {
 			}
 			mostBytes = max(mostBytes, slow.in.inbox.bytes)
 		}
-		if stats := slow.Stats(); stats.Drains == 0 || mostBytes > 2*slow.cfg.TailBytes/inboxesPerTail || mostLag/laggingRate > longGapSeconds*5/4 {
+		if stats := slow.Stats(); stats.Drains == 0 || mostBytes > 2*slow.cfg.TailBytes/inboxesPerTail || mostLag/laggingRate > longGapSeconds+clock.Seq(askEvery/time.Second)+5 {
 			t.Errorf("at %v a batch, it drained its inbox %d times, had %d bytes in it, and lagged by %d s", batchTakes, stats.Drains, mostBytes, mostLag/laggingRate)
 		}
 		if runs := s.sum(runsInOf); runs > mostRuns {
