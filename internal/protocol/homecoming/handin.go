@@ -82,7 +82,7 @@ func (h *Homecoming) answerCall(c *call, now time.Time) {
 	if h.returner.stage != holding { // the leader has no offer to go by
 		h.tell(in, now)
 	}
-	if h.returner.calls++; len(b.Cut) > 0 {
+	if len(b.Cut) > 0 {
 		h.seal(in, b.Cut, false)
 	}
 }
@@ -165,6 +165,7 @@ func (h *Homecoming) ship(in *handing, now time.Time) {
 			in.said.proxied, in.said.proxying = append(slices.Clip(in.said.proxied), s.id), false
 		} else {
 			in.said.own = s.id
+			h.returner.bundles++
 		}
 		if h.stats.Bundles++; in.vouching == nil || !h.vouch(in, now) {
 			h.tell(in, now)

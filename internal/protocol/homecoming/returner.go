@@ -31,9 +31,9 @@ type returner struct {
 	// hopefulAt is when there was last a living call, or the offers were too few for one.
 	hopefulAt time.Time
 	// These last for the whole return.
-	mayHold       time.Duration
-	heldSince     time.Time
-	offers, calls int
+	mayHold         time.Duration
+	heldSince       time.Time
+	offers, bundles int
 	// straggles says that it has missed a homecoming, with too few others for a second.
 	straggles bool
 	// longAway tells an outage from a lapse under load.
@@ -166,7 +166,7 @@ func (h *Homecoming) tendOffer(now time.Time) {
 		h.fallBack("its leader gave up", nil)
 	case now.Sub(r.hopefulAt) > callWithin:
 		h.fallBack("nobody leads it", nil)
-	case now.Sub(r.heldSince) > limit, isNew && r.calls >= maxCalls:
+	case now.Sub(r.heldSince) > limit, isNew && r.bundles >= maxCalls:
 		h.fallBack("it has taken too long", nil)
 	case c == nil && !(named && h.facts.Imminent) && h.tooFew(now):
 		h.giveUp("too little has returned", nil)

@@ -64,7 +64,7 @@ const (
 	othersWithin, callWithin = 4 * time.Second, 15 * time.Second
 	// With no call, it swaps to the parent after lingerFor.
 	lingerFor = 5 * time.Second
-	// It also gives up after maxCalls in one return, or if none is alive after leastHold and twice what the runs would have taken.
+	// It also gives up once it has handed in its bundle for maxCalls in one return, or if none is alive after leastHold and twice what the runs would have taken.
 	maxCalls, leastHold = 3, 20 * time.Second
 	// retryAfter is how long it waits before it sends a slice to another folder, and headwayEvery how often it says that it is getting on.
 	retryAfter, headwayEvery = 300 * time.Millisecond, 4 * time.Second
