@@ -7,7 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,9 +18,9 @@ import (
 // (RFC 2923). A link then comes up, and dies at its first large frame, as does each that follows it. Linux can probe for the
 // size, but only by a setting for the whole machine, and it does not let an open connection's segments be made smaller.
 //
-// So when a link stalls, the node *sounds* the path: it opens a second connection, on which each end sends one byte and then some full
-// packets. If the byte comes and those do not, its next connections have smaller segments. Either end's limit holds in both directions.
-// The kernel's counts decide, so a node that is short of processor is not taken for a narrow path. See journals 161 and 872.
+// So when a link stalls, the node *sounds* the path: it opens a second connection, on which each end sends some full packets and then
+// one byte. If the byte overtakes those and they stay away, its next connections have smaller segments. Either end's limit holds in both directions.
+// Only the kernels can make such a gap, so a peer that is slow, paused or turning callers away is not taken for a narrow path. See journals 161 and 1040.
 
 // A sounding begins with soundingByte, where TLS would begin with 0x16.
 const soundingByte = 0
@@ -57,30 +57,7 @@ func (t *Transport) watchStalls() {
 
 // sound narrows the segments if a stalled link's path proves to drop its large packets.
 func (t *Transport) sound(link *socket) {
-	s, stream, err := t.connectWith(t.ctx, link.dialled, host.Live, link.segmentBytes)
-	if err != nil {
-		return
-	}
-	defer s.close()
-	defer context.AfterFunc(t.ctx, s.close)()
-	before, _ := s.kernelStats()
-	sendSounding(stream)
-	if t.proxy.url == nil { // a proxy may put the byte in a large packet
-		_ = s.SetReadDeadline(time.Now().Add(stallQuiet + handshakeTrips*s.roundTrip())) // it is open
-		if _, err := stream.Read(make([]byte, 1)); os.IsTimeout(err) {
-			return
-		}
-	}
-	// A dial meanwhile would only make another link that dies.
-	t.greeting.LoadOrStore(link.dialled, s)
-	defer t.greeting.CompareAndDelete(link.dialled, s)
-	for until := time.Now().Add(soundingTakes + 2*s.roundTrip()); time.Now().Before(until); {
-		now, ok := s.kernelStats()
-		if !ok || min(now.ackedBytes-before.ackedBytes, now.ReceivedBytes-before.ReceivedBytes) > soundingBytes || !sleep(t.ctx, host.TickEvery) {
-			return
-		}
-	}
-	if !link.isStalled() {
+	if !t.dropsLargePackets(link) || !link.isStalled() {
 		return
 	}
 	if link.segmentBytes == 0 {
@@ -93,9 +70,49 @@ func (t *Transport) sound(link *socket) {
 	}
 }
 
+func (t *Transport) dropsLargePackets(link *socket) bool {
+	s, stream, err := t.connectWith(t.ctx, link.dialled, host.Live, link.segmentBytes)
+	if err != nil {
+		return false
+	}
+	defer s.close()
+	defer context.AfterFunc(t.ctx, s.close)()
+	defer t.greeting.CompareAndDelete(link.dialled, s)
+	before, _ := s.kernelStats()
+	sendSounding(stream)
+	// The path is blamed once a gap has lasted from gapAt for long enough to send a lost packet again.
+	for began, gapAt := time.Now(), (time.Time{}); sleep(t.ctx, host.TickEvery); {
+		at := time.Now()
+		now, ok := s.kernelStats()
+		switch {
+		case !ok, now.ReceivedBytes-before.ReceivedBytes > soundingBytes:
+			return false
+		// A peer of protocol 11 hangs up on a sounding. That it answers at all is the only evidence about what it sends.
+		case now.hasEnded && link.version >= host.Version12:
+			return false
+		case !now.hasEnded && !now.hasGapSince(before):
+			if gapAt = (time.Time{}); at.Sub(began) > stallQuiet+handshakeTrips*s.roundTrip() {
+				return false
+			}
+		case gapAt.IsZero():
+			gapAt = time.Now()
+			t.greeting.LoadOrStore(link.dialled, s) // a dial meanwhile would only make another link that dies
+		case at.Sub(gapAt) > soundingTakes+2*s.roundTrip():
+			return true
+		}
+	}
+	return false
+}
+
+// hasGapSince reports that in one direction a packet has arrived, but not the first that was sent.
+func (k kernelStats) hasGapSince(before kernelStats) bool {
+	return k.ackedPackets > before.ackedPackets && k.ackedBytes == before.ackedBytes ||
+		k.dataPackets > before.dataPackets && k.ReceivedBytes == before.ReceivedBytes
+}
+
 func sendSounding(w io.Writer) {
-	_, _ = w.Write([]byte{soundingByte}) // the other end goes by what comes
-	_, _ = w.Write(make([]byte, soundingBytes))
+	_, _ = w.Write(slices.Repeat([]byte{soundingByte}, soundingBytes)) // the other end goes by what comes
+	_, _ = w.Write([]byte{soundingByte})
 }
 
 var errSounded = errors.New("it has only sounded the path")

@@ -175,7 +175,7 @@ func (t *Transport) handshake(ctx context.Context, s *socket, stream net.Conn, s
 		}
 		return nil, host.Peer{}, fmt.Errorf("handshake: %w", err)
 	}
-	s.class, s.ofLeaf, s.upAt = carriedAs(peer.Class), peer.Class == host.Leaf, time.Now()
+	s.class, s.ofLeaf, s.version, s.upAt = carriedAs(peer.Class), peer.Class == host.Leaf, peer.Version, time.Now()
 	return conn, peer, nil
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -198,6 +199,62 @@ func TestAPeerThatIsShortOfProcessorLeavesSegmentsLarge(t *testing.T) {
 	eventually(t, "a stall", s.stalled.Load)
 	if a.sound(s); a.segments.limit() != 0 {
 		t.Error("the silence was taken for a path that drops large packets")
+	}
+}
+
+// stalledLink returns a link whose peer has fallen silent, and whose soundings go to a stand-in.
+func (p *path) stalledLink(t *testing.T, cfg Config, standIn func(net.Conn)) (*Transport, *socket) {
+	a, b, addr := p.pair(t, cfg)
+	a.Dial(addr, host.Live)
+	expect(t, a, Up)
+	expect(t, b, Up)
+	check(t, b.listener.Close())
+	s := a.sockets(host.Live)[0]
+	eventually(t, "a stall", s.stalled.Load)
+	listener, err := net.Listen("tcp", b.Addr())
+	check(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			standIn(conn)
+			defer conn.Close()
+		}
+	}()
+	return a, s
+}
+
+func TestAPeerThatIsOverrunByCallersLeavesSegmentsLarge(t *testing.T) {
+	for name, standIn := range map[string]func(net.Conn){
+		"refuses":            func(c net.Conn) { _ = c.Close() },
+		"stops in its reply": func(c net.Conn) { _, _ = c.Write([]byte{soundingByte}) },
+		"never reads":        func(net.Conn) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if p := onPath(t); p != nil {
+				a, s := p.stalledLink(t, Config{}, standIn)
+				if a.sound(s); a.segments.limit() != 0 {
+					t.Error("the overload was taken for a path that drops large packets")
+				}
+			}
+		})
+	}
+}
+
+// Release 0.4.0 waits for the rest of a TLS header, and then hangs up.
+func TestANarrowPathIsFoundBesideAPeerThatKnowsNoSoundings(t *testing.T) {
+	p := onPath(t)
+	if p == nil {
+		return
+	}
+	a, s := p.stalledLink(t, Config{NewestVersion: host.OldestVersion}, func(c net.Conn) {
+		go func() {
+			_, _ = io.ReadFull(c, make([]byte, 5))
+			_ = c.Close()
+		}()
+	})
+	p.maxBytes.Store(1400)
+	if a.sound(s); a.segments.limit() != smallSegmentBytes {
+		t.Errorf("segments have %d bytes", a.segments.limit())
 	}
 }
 

@@ -28,8 +28,9 @@ type socket struct {
 	leastTrip time.Duration
 	isLocal   atomic.Bool
 
-	upAt   time.Time
-	ofLeaf bool
+	upAt    time.Time
+	ofLeaf  bool
+	version host.Version
 	// These are set if this node dialled it.
 	dialled      string
 	connectTook  time.Duration
@@ -55,7 +56,9 @@ type kernelStats struct {
 	rtt, minRTT time.Duration
 	timeouts    int // in a row, of the oldest segment that has not been acknowledged
 	// Of what has been written, ackedBytes have arrived, in ackedPackets, and unsentBytes have yet to leave.
-	ackedBytes, ackedPackets, unsentBytes int64
+	// Only the packets count those that have come beyond a gap, as do dataPackets, which have been received with something in them.
+	ackedBytes, ackedPackets, unsentBytes, dataPackets int64
+	hasEnded                                           bool // an end has hung up
 }
 
 // roundTrip errs on the long side. The kernel has no sample if the first packet was sent twice, and an end has no TCP timestamps.

@@ -71,6 +71,7 @@ func kernelStatsOf(fd int) (kernelStats, bool) {
 		timeouts: int(info.Retransmits),
 
 		ackedBytes: int64(info.Bytes_acked), ackedPackets: int64(info.Delivered), unsentBytes: int64(info.Notsent_bytes),
+		dataPackets: int64(info.Data_segs_in), hasEnded: info.State != unix.BPF_TCP_ESTABLISHED,
 	}, true
 }
 
