@@ -10,7 +10,7 @@ const (
 	MaxSearchBytes = 64 << 10 // of a query's body
 	MaxIndexes     = 32
 	MaxIndexFields = 8
-	// MaxFeeds is how many different prefixes one node keeps a change feed for.
+	// MaxFeeds is how many different prefixes one node keeps a change feed for. An admin may start 64 more.
 	MaxFeeds = 256
 )
 
@@ -66,6 +66,11 @@ type Changes struct {
 	// Time is the node's, if [Query.Dated] asked for it.
 	Time time.Time `json:"time,omitzero"`
 	View
+}
+
+// DroppedFeeds names the change feeds that a node has ended.
+type DroppedFeeds struct {
+	Prefixes []string `json:"prefixes"`
 }
 
 // Change is what a key holds now: a document, or nothing.

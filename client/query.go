@@ -84,6 +84,13 @@ func (c *Client) DatedChanges(ctx context.Context, prefix, since string, limit i
 	return c.changes(ctx, url.Values{"prefix": {prefix}, "since": {since}, "dated": {"true"}}, limit)
 }
 
+// DropFeeds ends the node's change feeds of a prefix and of those beneath it. Their readers get [api.CodeCursorGone], and start again.
+// A dry run only names them.
+func (c *Client) DropFeeds(ctx context.Context, prefix string, dryRun bool) (api.DroppedFeeds, error) {
+	params := url.Values{"prefix": {prefix}, "dry_run": {strconv.FormatBool(dryRun)}}
+	return call[api.DroppedFeeds](ctx, c, request{method: http.MethodDelete, path: "/v1/changes?" + params.Encode()})
+}
+
 func (c *Client) changes(ctx context.Context, params url.Values, limit int) (api.Changes, error) {
 	if limit != 0 {
 		params.Set("limit", strconv.Itoa(limit))

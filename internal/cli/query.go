@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"strconv"
@@ -129,12 +130,16 @@ func dropCommand(short string, drop func(*client.Client, context.Context, string
 
 func changesCommand() *cobra.Command {
 	var since string
+	var drop, list bool
 	cmd := clientCommand(&cobra.Command{
 		Use:   "changes [PREFIX]",
 		Short: "Print the net change since a cursor, and the next cursor",
 		Long:  "Print the net change since a cursor, and the next cursor. Without --since, print every document.\nWith --json, each line is one page.",
 		Args:  cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, c *call) error {
+		if drop || list {
+			return dropFeeds(ctx, c, list)
+		}
 		var last api.Changes
 		for page, err := range ahead.Of(ctx, func(ctx context.Context) iter.Seq2[api.Changes, error] { return changesSince(ctx, c, since) }) {
 			if err == nil {
@@ -150,7 +155,23 @@ func changesCommand() *cobra.Command {
 		return nil
 	})
 	cmd.Flags().StringVar(&since, "since", "", "the `cursor` that the last run printed")
+	cmd.Flags().BoolVar(&list, "list", false, "name this node's feeds under the prefix (admin)")
+	cmd.Flags().BoolVar(&drop, "drop", false, "end them, so that their readers start again (admin)")
+	cmd.MarkFlagsMutuallyExclusive("since", "list", "drop")
 	return cmd
+}
+
+func dropFeeds(ctx context.Context, c *call, dryRun bool) error {
+	if !dryRun && len(c.args) == 0 {
+		return usageError{errors.New(`--drop needs a prefix. With "" it drops every feed`)}
+	}
+	dropped, err := c.node.DropFeeds(ctx, c.optional(0, ""), dryRun)
+	if err != nil {
+		return err
+	} else if dryRun {
+		return c.result(dropped, "feeds: %q", dropped.Prefixes)
+	}
+	return c.result(dropped, "dropped %q", dropped.Prefixes)
 }
 
 // changesSince ends at an error, or with the page that has no more.

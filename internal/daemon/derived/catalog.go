@@ -148,7 +148,9 @@ func (ts *tables) declare(declared map[string]api.IndexSpec) error {
 // drop stops a table that can no longer be found. Its rows are deleted bit by bit.
 func (ts *tables) drop(t *table) error {
 	t.stop()
+	ts.mu.Lock()
 	ts.dropped = append(ts.dropped, t.id)
+	ts.mu.Unlock()
 	var b leveldb.Batch
 	putAbout(&b, t.id, about{})
 	return ts.db.Commit(&b)
@@ -162,11 +164,14 @@ func (ts *tables) tidy(ctx context.Context) error {
 			return err
 		}
 	}
-	if len(ts.dropped) == 0 {
+	ts.mu.Lock()
+	dropped := ts.dropped
+	ts.mu.Unlock()
+	if len(dropped) == 0 {
 		return nil
 	}
 	const keysAtOnce = 20_000
-	id := ts.dropped[0]
+	id := dropped[0]
 	var b leveldb.Batch
 	err := ts.db.Each(ts.db, localdb.WithPrefix(tablePrefix+id), func(key, _ []byte) bool {
 		b.Delete(key)
@@ -177,7 +182,9 @@ func (ts *tables) tidy(ctx context.Context) error {
 	}
 	if b.Len() < keysAtOnce {
 		b.Delete([]byte(aboutPrefix + id))
+		ts.mu.Lock()
 		ts.dropped = ts.dropped[1:]
+		ts.mu.Unlock()
 	}
 	return ts.db.Commit(&b)
 }

@@ -38,7 +38,7 @@ type feed struct {
 	justListed      map[string][]byte
 	justListedBytes int
 	dating          *view.Reader // of the request's view, if the feed is dated
-	retired         bool         // every cursor has lapsed, and the table is dropped
+	retired         bool         // the table is dropped
 	// auditedTo is the last serial number that was drawn during an audit. Every start begins with one.
 	auditedTo uint64
 
@@ -183,7 +183,7 @@ func (t *Tables) Changes(ctx context.Context, q api.Query) (page api.Changes, er
 	if _, err := t.declared(); err != nil {
 		return page, err // the node has nothing to show, so it makes no table
 	}
-	page, err = t.cfg.calls.unlessHung(ctx, func(ctx context.Context) (api.Changes, error) {
+	page, err = unlessHung(ctx, t.cfg.calls, func(ctx context.Context) (api.Changes, error) {
 		page, err := t.changes(ctx, q, since)
 		if errors.Is(err, errFilesFailed) {
 			return t.changes(ctx, q, since) // which opens them again, forked if the disk is at fault
@@ -222,43 +222,6 @@ func (t *Tables) changes(ctx context.Context, q api.Query, since *cursor) (page 
 	})
 	sleep(ctx, rest) // or the client would be back at once
 	return page, err
-}
-
-type sparingKey struct{}
-
-// SparingFeeds marks a request that may not start one of the last few feeds, so that its client cannot take them all.
-func SparingFeeds(ctx context.Context) context.Context {
-	return context.WithValue(ctx, sparingKey{}, true)
-}
-
-func mostFeeds(ctx context.Context) int {
-	if ctx.Value(sparingKey{}) != nil {
-		return api.MaxFeeds - sparedFeeds
-	}
-	return api.MaxFeeds
-}
-
-// feed finds the feed that a cursor belongs to, or with no cursor makes one if need be.
-func (ts *tables) feed(prefix string, since *cursor, most int) (*feed, error) {
-	ts.mu.Lock()
-	defer ts.mu.Unlock()
-	f := ts.feeds[prefix]
-	if since != nil && (f == nil || f.id != since.feed) {
-		for _, other := range ts.feeds {
-			if other.id == since.feed {
-				return nil, api.Errorf(api.CodeBadRequest, "this cursor was issued for another prefix")
-			}
-		}
-		return nil, errGone
-	}
-	if f == nil {
-		if len(ts.feeds) >= most {
-			return nil, api.Errorf(api.CodeConflict, "this node keeps change feeds for %d prefixes already. One is dropped after %d days unread", len(ts.feeds), cursorDays+1)
-		}
-		f = newFeed(ts, newID(), feedState{Prefix: prefix})
-		ts.feeds[prefix] = f
-	}
-	return f, nil
 }
 
 // serve answers one request. The caller has the turn.
@@ -459,14 +422,12 @@ func (f *feed) lapse(ctx context.Context) error {
 		return err
 	}
 	defer release()
+	if f.retired {
+		return nil
+	}
 	f.state.Leases = slices.DeleteFunc(f.state.Leases, func(l lease) bool { return l.Day+cursorDays < f.today() })
 	if len(f.state.Leases) == 0 {
-		f.retired = true
-		f.endBypass()
-		f.tables.mu.Lock()
-		delete(f.feeds, f.prefix)
-		f.tables.mu.Unlock()
-		return f.drop(&f.table)
+		return f.retire()
 	}
 	oldest := f.state.Serial
 	for _, l := range f.state.Leases {

@@ -35,18 +35,18 @@ func (c *fileCalls) awaited() int64 {
 
 // unlessHung runs a request, but leaves it behind if the files hang. That is the same to it as a client that has gone.
 // Later requests are refused at once, so that they do not pile up.
-func (c *fileCalls) unlessHung(ctx context.Context, request func(context.Context) (api.Changes, error)) (api.Changes, error) {
+func unlessHung[T any](ctx context.Context, c *fileCalls, request func(context.Context) (T, error)) (none T, _ error) {
 	call := c.awaited()
 	if call != 0 && call == c.overdue.Load() {
-		return api.Changes{}, errHung
+		return none, errHung
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var page api.Changes
+	var answer T
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		page, err = request(ctx)
+		answer, err = request(ctx)
 		done <- err
 	}()
 	seconds := time.NewTicker(time.Second)
@@ -54,7 +54,7 @@ func (c *fileCalls) unlessHung(ctx context.Context, request func(context.Context
 	for waited := 0; waited < hungAfterSeconds; {
 		select {
 		case err := <-done:
-			return page, err
+			return answer, err
 		case <-seconds.C:
 		}
 		if now := c.awaited(); now == 0 || now != call {
@@ -64,5 +64,5 @@ func (c *fileCalls) unlessHung(ctx context.Context, request func(context.Context
 		}
 	}
 	c.overdue.Store(call)
-	return api.Changes{}, errHung
+	return none, errHung
 }

@@ -46,7 +46,7 @@ const (
 	// maxMatchTime bounds the work on one document, since a page cannot end within one.
 	maxMatchTime = 5 * time.Second
 
-	// sparedFeeds are kept from requests that are marked by [SparingFeeds].
+	// sparedFeeds lie between one [FeedLimit] and the next.
 	sparedFeeds = 64
 
 	// A cursor lasts cursorDays days of the node's running time. That is counted in

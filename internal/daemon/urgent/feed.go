@@ -99,3 +99,14 @@ func (l *Leaf) Changes(ctx context.Context, q api.Query) (api.Changes, error) {
 	}
 	return page, err
 }
+
+// DropFeeds is [node.Node.DropFeeds], at the bulk and at the lane.
+func (l *Leaf) DropFeeds(ctx context.Context, prefix string, dryRun bool) ([]string, error) {
+	dropped, err := l.Node.DropFeeds(ctx, prefix, dryRun)
+	if lane := l.state.Load().lane; err == nil && lane != nil {
+		var urgent []string
+		urgent, err = lane.DropFeeds(ctx, prefix, dryRun)
+		dropped = slices.Compact(slices.Sorted(slices.Values(append(dropped, urgent...))))
+	}
+	return dropped, err
+}

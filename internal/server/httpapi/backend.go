@@ -46,6 +46,7 @@ type Backend interface {
 	// Query and Changes are given a Limit likewise. The cursor of Changes is in q.After.
 	Query(ctx context.Context, q api.Search) (api.Page, error)
 	Changes(ctx context.Context, q api.Query) (api.Changes, error)
+	DropFeeds(ctx context.Context, prefix string, dryRun bool) (prefixes []string, err error)
 	Totals(ctx context.Context, q api.TotalsQuery) (api.Totals, error)
 	Indexes(ctx context.Context) ([]api.Index, error)
 	PutIndex(ctx context.Context, name string, spec api.IndexSpec) error

@@ -89,6 +89,18 @@ func (s *Server) admitRead(w http.ResponseWriter, r *http.Request, prefix string
 	return nil
 }
 
+func (s *Server) dropFeeds(w http.ResponseWriter, r *http.Request, _ string) error {
+	query := r.URL.Query()
+	if !query.Has("prefix") {
+		return api.Errorf(api.CodeBadRequest, "say which feeds to drop with ?prefix=. An empty one drops all")
+	}
+	dropped, err := s.backend.DropFeeds(r.Context(), query.Get("prefix"), query.Get("dry_run") == "true")
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, api.DroppedFeeds{Prefixes: append([]string{}, dropped...)})
+}
+
 func (s *Server) changes(w http.ResponseWriter, r *http.Request, _ string) error {
 	q, err := parseQuery(r)
 	if err != nil {
@@ -101,7 +113,9 @@ func (s *Server) changes(w http.ResponseWriter, r *http.Request, _ string) error
 	}
 	ctx := r.Context()
 	if grant.Prefixes != nil && !slices.Contains(grant.Prefixes, q.Prefix) {
-		ctx = derived.SparingFeeds(ctx) // there is no end to the prefixes beneath its own
+		ctx = derived.WithFeedLimit(ctx, derived.LimitedFeeds)
+	} else if grant.Role == token.Admin {
+		ctx = derived.WithFeedLimit(ctx, derived.AdminsFeeds)
 	}
 	page, err := s.backend.Changes(ctx, q)
 	if err != nil {

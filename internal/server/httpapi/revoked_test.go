@@ -97,6 +97,28 @@ func TestALimitedTokenCannotTakeEveryChangeFeed(t *testing.T) {
 	c.do("GET /v1/changes?prefix=booking/", "").is(200)
 }
 
+func TestReadersCannotTakeEveryChangeFeedFromAnAdmin(t *testing.T) {
+	c := alone(t)
+	bearer := "Authorization: Bearer " + c.do("POST /v1/tokens", `{"name":"board","role":"read"}`).is(200).field("secret")
+	var cursor string
+	for i := range api.MaxFeeds {
+		cursor = c.do(fmt.Sprint("GET /v1/changes?prefix=log/", i), "", bearer).is(200).field("next")
+	}
+	last := fmt.Sprint("GET /v1/changes?prefix=log/", api.MaxFeeds-1, "&since=", cursor)
+	c.do("GET /v1/changes?prefix=gate/", "", bearer).is(409)
+	box := "GET /v1/changes?prefix=box/&since=" + c.do("GET /v1/changes?prefix=box/", "").is(200).field("next")
+
+	c.do("DELETE /v1/changes?prefix=log/", "", bearer).is(403)
+	c.do("DELETE /v1/changes", "").is(400)
+	c.do("DELETE /v1/changes?prefix=box&dry_run=true", "").is(200, `{"prefixes":["box/"]}`)
+	c.do(last, "", bearer).is(200)
+	c.do("DELETE /v1/changes?prefix=log/", "").is(200)
+	c.do(last, "", bearer).is(410)
+	c.do(box, "", bearer).is(200)
+	c.do("GET /v1/changes?prefix=gate/", "", bearer).is(200)
+	c.do("DELETE /v1/changes?prefix=&dry_run=true", "").is(200, `{"prefixes":["box/","gate/"]}`)
+}
+
 // waitingNode calls a function after the server has passed each change on.
 type waitingNode struct {
 	httpapi.Backend

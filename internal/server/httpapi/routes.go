@@ -63,6 +63,7 @@ func (s *Server) table() []route {
 	add("POST", "/v1/query?wait", token.Read, s.query)
 	add("POST", "/v1/totals?wait", token.Read, s.totals)
 	add("GET", "/v1/changes?prefix&since&limit&dated", token.Read, s.changes)
+	add("DELETE", "/v1/changes?prefix&dry_run", token.Admin, s.dropFeeds)
 	add("GET", "/v1/indexes", token.Read, s.indexes)
 	add("GET", "/v1/indexes/{name}", token.Read, s.index)
 	add("PUT", "/v1/indexes/{name}", token.Admin, s.putIndex)
