@@ -33,7 +33,7 @@ const rows = {
 }
 
 const all = process.argv.slice(2).flatMap(file => fs.readFileSync(file, 'utf8').trim().split('\n')).map(line => JSON.parse(line))
-const caseOf = run => `${run.documents.toLocaleString('en')} documents, \`${run.link}\``
+const caseOf = run => `${run.replicas > 2 ? `${run.replicas} replicas, ` : ''}${run.documents.toLocaleString('en')} documents, \`${run.link}\``
 const print = cells => console.log(`| ${cells.join(' | ')} |`)
 
 for (const name of new Set(all.map(caseOf))) {

@@ -1,6 +1,7 @@
 // cr-sqlite's WebAssembly build, in memory. A document is a row, and each field a
 // column. The library has no transport, so this is the documented loop: each side
 // says which version of the other's it has, and is sent the later rows of crsql_changes.
+// Every pair of replicas has a connection, so each sends only its own.
 import { EventEmitter, once } from 'node:events'
 import fs from 'node:fs'
 import net from 'node:net'
@@ -13,7 +14,6 @@ import { shareOf, summed } from './counters.js'
 import { frame, frames } from './frames.js'
 
 const FIELDS = ['moves', 'status', 'slot', 'weight', 'bill', 'containers', 'customs', 'shipper', 'consignee', 'route', 'goods', 'notes']
-const COLUMNS = [...FIELDS, shareOf('moves', 'stayed'), shareOf('moves', 'away')]
 const IMPORT_BATCH = 1000
 const SYNC_BATCH = 1000 // changes in one message, and so in one transaction
 
@@ -27,10 +27,10 @@ async function openInMemory() {
   return new SQLite3(Factory(await instantiate({ wasmBinary: fs.readFileSync(wasm) }))).open()
 }
 
-export async function open({ name, documents }) {
+export async function open({ name, names: sites, documents }) {
   const db = await openInMemory()
   // The client's own small documents have a table of their own, or each would be sent as fourteen columns.
-  const tables = { docs: COLUMNS, marks: ['n', 'done'] }
+  const tables = { docs: [...FIELDS, ...sites.map(site => shareOf('moves', site))], marks: ['n', 'done'] }
   for (const [table, columns] of Object.entries(tables)) {
     await db.exec(`CREATE TABLE ${table} (key TEXT PRIMARY KEY NOT NULL, ${quoted(columns)}); SELECT crsql_as_crr('${table}')`)
   }
@@ -53,7 +53,7 @@ export async function open({ name, documents }) {
     return query(tx, `UPDATE ${table} SET ${Object.keys(doc).map(assign).join()} WHERE key = ?`, ...Object.values(doc), key)
   }
 
-  const writes = new EventEmitter()
+  const writes = new EventEmitter().setMaxListeners(sites.length + 1)
   let written = 0
   async function write(edits) {
     await db.tx(async tx => { for (const each of edits) await edit(tx, each) })
@@ -61,7 +61,7 @@ export async function open({ name, documents }) {
     writes.emit('write')
   }
 
-  // Both replicas import the same values, which leaves them as a first sync would.
+  // All replicas import the same values, which leaves them as a first sync would.
   const pending = []
   for await (const line of readLines(documents)) {
     if (pending.push({ op: 'put', ...JSON.parse(line) }) === IMPORT_BATCH) await write(pending.splice(0))
@@ -76,8 +76,8 @@ export async function open({ name, documents }) {
       const seen = written, [[newest]] = await query(db, 'SELECT crsql_db_version()'), until = Math.min(newest, since + VERSIONS)
       const rows = await query(db, `SELECT "table", hex(pk), cid, val, col_version, db_version, cl, seq FROM crsql_changes
         WHERE db_version > ? AND db_version <= ? AND site_id = crsql_site_id()`, since, until)
-      while (rows.length > 0) {
-        const batch = rows.splice(0, SYNC_BATCH) // sent in columns, which compress better
+      for (let at = 0; at < rows.length; at += SYNC_BATCH) { // other connections may have been given the same array
+        const batch = rows.slice(at, at + SYNC_BATCH) // sent in columns, which compress better
         if (!socket.write(frame(JSON.stringify(batch[0].map((_, i) => batch.map(row => row[i])))))) await once(socket, 'drain')
       }
       since = until

@@ -1,7 +1,7 @@
 // One replica of another system, as a process that answers the part of Tideline's
 // HTTP API that the benchmark uses. So one client and one audit serve them all.
 //
-//   node replica/main.js SYSTEM '{"name", "dir", "documents"}'
+//   node replica/main.js SYSTEM '{"name", "names", "dir", "documents"}'
 import http from 'node:http'
 import { json } from 'node:stream/consumers'
 import { API_PORT } from '../link.js'

@@ -2,6 +2,7 @@
 // Y.Doc for everything would block for the whole of a sync; this way requests get
 // in between depots. The protocol is the documented one (swap state vectors,
 // answer with the difference, then forward updates), in the V2 encoding, deflated.
+// Every pair of replicas has a connection, so each sends only its own changes.
 import { once } from 'node:events'
 import net from 'node:net'
 import { setImmediate as letRequestsIn } from 'node:timers/promises'
@@ -14,39 +15,45 @@ import { shareOf, summed } from './counters.js'
 import { frame, frames } from './frames.js'
 
 const VECTOR = 0, UPDATE = 1
-const IMPORTER = 1, CLIENT_IDS = { stayed: 2, away: 3 }
+const IMPORTER = 1
 
-export async function open({ name, documents }) {
+export async function open({ name, names, documents }) {
   const depots = new Map()
-  let peer // the socket, once connected
-  const greeted = new Set() // the depots whose vector has been sent
+  const self = IMPORTER + 1 + names.indexOf(name)
+  const peers = new Set(), edited = new Set() // sockets, and the depots that this replica has written to
 
   function depotNamed(depot) {
     if (!depots.has(depot)) {
       const ydoc = new Y.Doc()
-      ydoc.clientID = CLIENT_IDS[name]
+      ydoc.clientID = self
       depots.set(depot, ydoc)
     }
     return depots.get(depot)
   }
   const split = key => key.split('/')
 
-  function send(kind, depot, payload) {
+  function send(sockets, kind, depot, payload) {
     const encoder = encoding.createEncoder()
     encoding.writeVarUint(encoder, kind)
     encoding.writeVarString(encoder, depot)
     encoding.writeVarUint8Array(encoder, payload)
-    peer.write(frame(encoding.toUint8Array(encoder)))
+    const message = frame(encoding.toUint8Array(encoder))
+    for (const socket of sockets) socket.write(message)
   }
 
-  function greet(depot) {
-    if (greeted.has(depot)) return
-    greeted.add(depot)
-    send(VECTOR, depot, Y.encodeStateVector(depotNamed(depot)))
+  function ownSince(ydoc, theirs) {
+    const vector = Y.decodeStateVector(Y.encodeStateVector(ydoc)).set(self, Y.decodeStateVector(theirs).get(self) ?? 0)
+    return Y.encodeStateAsUpdateV2(ydoc, Y.encodeStateVector(vector))
   }
 
   async function sync(socket) {
-    peer = socket.setNoDelay()
+    peers.add(socket.setNoDelay())
+    const greeted = new Set() // the depots whose vector has been sent
+    function greet(depot) {
+      if (greeted.has(depot)) return
+      greeted.add(depot)
+      send([socket], VECTOR, depot, Y.encodeStateVector(depotNamed(depot)))
+    }
     // Each side answers in the order it was asked, and the last writes must come last.
     for (const depot of [...depots.keys()].sort()) greet(depot)
     for await (const body of frames(socket)) {
@@ -54,8 +61,8 @@ export async function open({ name, documents }) {
       const kind = decoding.readVarUint(decoder), depot = decoding.readVarString(decoder)
       const payload = decoding.readVarUint8Array(decoder)
       greet(depot) // it may be new to this replica
-      if (kind === VECTOR) send(UPDATE, depot, Y.encodeStateAsUpdateV2(depotNamed(depot), payload))
-      else Y.applyUpdateV2(depotNamed(depot), payload)
+      if (kind === UPDATE) Y.applyUpdateV2(depotNamed(depot), payload)
+      else if (edited.has(depot)) send([socket], UPDATE, depot, ownSince(depotNamed(depot), payload))
       await letRequestsIn()
     }
   }
@@ -72,13 +79,13 @@ export async function open({ name, documents }) {
     }
   }
 
-  // Both replicas make the same edits under one id, which leaves them as a first sync would.
+  // All replicas make the same edits under one id, which leaves them as a first sync would.
   for await (const line of readLines(documents)) {
     const { key, doc } = JSON.parse(line), [depot, leaf] = split(key)
     const ydoc = depotNamed(depot)
     ydoc.clientID = IMPORTER
     ydoc.getMap().set(leaf, new Y.Map(Object.entries(doc)))
-    ydoc.clientID = CLIENT_IDS[name]
+    ydoc.clientID = self
   }
   await once(net.createServer(sync).listen(PEER_PORT), 'listening')
 
@@ -90,7 +97,8 @@ export async function open({ name, documents }) {
     write(edits) {
       for (const depot of new Set(edits.map(({ key }) => split(key)[0]))) {
         const ydoc = depotNamed(depot), own = edits.filter(({ key }) => split(key)[0] === depot)
-        if (peer) ydoc.once('updateV2', update => send(UPDATE, depot, update))
+        edited.add(depot)
+        if (peers.size > 0) ydoc.once('updateV2', update => send(peers, UPDATE, depot, update))
         ydoc.transact(() => own.forEach(each => edit(ydoc.getMap(), each)))
       }
     },

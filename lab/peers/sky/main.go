@@ -1,7 +1,7 @@
-// Sky makes two network namespaces, and joins them by a satellite link of
-// package link. The first can be dialled, and the second can only dial out.
+// Sky makes network namespaces, and joins them by satellite links of package link. Those that stay
+// come first, and a cut takes the others away, each by itself. If there is only one of those, it can only dial out.
 //
-// It prints one line of JSON that describes both ends. Then it reads the
+// It prints one line of JSON that describes the ends. Then it reads the
 // commands "cut", "heal" and "count", one to a line, and answers each
 // with the bytes that each end has received. The link is perfect until it is
 // first healed. Sky ends when its input does.
@@ -32,20 +32,21 @@ type end struct {
 func main() {
 	name := flag.String("link", "leo", "none, leo or geo")
 	api := flag.String("api", "127.0.0.1:7400", "where each replica serves its clients, inside its namespace")
+	stay := flag.Int("stay", 1, "how many ends stay in touch")
+	away := flag.Int("away", 1, "how many go away")
 	flag.Parse()
-	if err := run(*name, *api); err != nil {
+	if err := run(*name, *api, *stay, *away); err != nil {
 		fmt.Fprintln(os.Stderr, "sky:", err)
 		os.Exit(1)
 	}
 }
 
-func run(name, api string) error {
+func run(name, api string, stay, away int) error {
 	shape, ok := link.Named[name]
 	if !ok {
 		return fmt.Errorf("no link is called %q", name)
 	}
-	var ports [2]*link.Port
-	var ends [2]end
+	ports, ends := make([]*link.Port, stay+away), make([]end, stay+away)
 	var peers []netip.AddrPort
 	for i := range ports {
 		port, err := link.Open(i, "127.0.0.1:0")
@@ -62,17 +63,17 @@ func run(name, api string) error {
 		peers = append(peers, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port.UDPPort()))
 	}
 	for i, port := range ports {
-		port.Change(func(c *link.Conditions) { c.Peers, c.DialOnly = peers, i == 1 })
+		port.Change(func(c *link.Conditions) { c.Peers, c.DialOnly = peers, i == stay && away == 1 })
 	}
 
 	out := json.NewEncoder(os.Stdout)
 	if err := out.Encode(map[string]any{"ends": ends, "shape": shape}); err != nil {
 		return err
 	}
-	commands := map[string]func(*link.Conditions){
-		"cut":   func(c *link.Conditions) { c.Down = true },
-		"heal":  func(c *link.Conditions) { c.Down, c.Shape = false, shape },
-		"count": func(*link.Conditions) {},
+	commands := map[string]func(int, *link.Conditions){
+		"cut":   func(i int, c *link.Conditions) { c.Down = i >= stay },
+		"heal":  func(_ int, c *link.Conditions) { c.Down, c.Shape = false, shape },
+		"count": func(int, *link.Conditions) {},
 	}
 	lines := bufio.NewScanner(os.Stdin)
 	for lines.Scan() {
@@ -80,10 +81,10 @@ func run(name, api string) error {
 		if !ok {
 			return fmt.Errorf("unknown command %q", lines.Text())
 		}
-		var received [2]int64
+		received := make([]int64, len(ports))
 		for i, port := range ports {
 			received[i], _ = port.Traffic()
-			port.Change(alter)
+			port.Change(func(c *link.Conditions) { alter(i, c) })
 		}
 		if err := out.Encode(received); err != nil {
 			return err
