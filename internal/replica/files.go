@@ -55,6 +55,7 @@ func (r *Replica) openFiles(folder *blob.Folder) {
 		},
 	}
 	if r.leaf != nil {
+		cfg.DownlinkBytesPerSec = r.cfg.DownlinkBytesPerSec
 		cfg.Budget, cfg.KeepApart = r.leaf.Allowance(), func() bool {
 			up := r.leaf.Upstream()
 			return up != nil && r.links[up.Link].Version >= host.Version12 && r.ask.KeepApart(up.Name, up.Addr)

@@ -25,6 +25,8 @@ const (
 	// Such a link's queue must also stay well under a second. Live changes pass that of any other, which may have what it takes to hide losses.
 	sharedExtra, ownExtra = 200 * time.Millisecond, 2 * time.Second
 	pieceWait             = 20 * time.Second
+	// downlinkShare is what headers and lost packets leave.
+	downlinkShare = 0.92
 	// A keeper whose disk has not answered for hungAfter says so, and is passed over.
 	hungAfter = 20 * time.Second
 	// syncEvery is how much of a slow fetch a power cut can undo.
@@ -90,6 +92,9 @@ func (k *Keep) pump(p *peer) {
 		if most = sharedPieceBytes; !k.isApart {
 			p.window.MostExtra = sharedExtra
 		}
+	}
+	if k.cfg.KeepApart != nil {
+		p.window.MostPerSec = downlinkShare * cmp.Or(float64(k.cfg.DownlinkBytesPerSec), k.host.Rates().Down)
 	}
 	for _, f := range slices.Clone(p.fetches[:min(len(p.fetches), maxActive)]) {
 		if !f.isOpen || f.written == f.Size {

@@ -54,6 +54,8 @@ type Config struct {
 	// These two are nil, but at a leaf. KeepApart is called while Ask should have a connection of its own, and reports whether it has.
 	Budget    *allowance.Allowance
 	KeepApart func() bool
+	// DownlinkBytesPerSec is a leaf's, or zero if it has not been told. The transport paces a depot's links for blobs.
+	DownlinkBytesPerSec int64
 	// Damaged is told of each copy that fails a read.
 	Damaged func(error)
 	Log     *slog.Logger

@@ -27,6 +27,10 @@ const (
 	leastPieceBytes, mostPieceBytes = 1300, 16_000
 	// On a thin link, pieces are at least this far apart. Sent together they would share a TLS record, and all arrive with the last.
 	pieceGap = 10 * time.Millisecond
+	// A paced window may go paceGain times in a round trip, or it would never be full, and so never grow. It may make up for paceBurst of unused time.
+	paceGain, paceBurst = 1.5, 60 * time.Millisecond
+	// One is held back by [Window.MostPerSec] if it has reached pacedShare of that, and a piece has met no queue within calmTrips.
+	pacedShare, calmTrips = 0.8, 4
 	// A full, thin link never shows its least round trip. So it is drained now and then too, for a *probe*: a piece of probeBytes
 	// that goes alone. That costs about two round trips, so the pause before one is pauseTrips of them, and leastPause more.
 	// The first piece is as small, and has a gap after it, but nothing waits for its receipt.
@@ -39,24 +43,32 @@ type Window struct {
 	Floor int
 	// MostExtra, if not zero, bounds the queue that is allowed for lost packets. A link then stalls briefly after each.
 	MostExtra time.Duration
+	// MostPerSec, if not zero, is what the link is known to carry. Such a window is then paced. See journal 1041.
+	MostPerSec float64
 
 	sent, received uint64
 	// marks has the state at each sending, as far as that has yet to be received.
-	marks     []mark
-	leastTrip time.Duration
+	marks []mark
+	// receivedSentAt is when the latest piece to be received had been sent.
+	receivedSentAt time.Time
+	leastTrip      time.Duration
 	// bytesPerSec is the best rate, as of ratedAt, and recentPerSec the best since.
 	bytesPerSec, recentPerSec float64
 	ratedAt                   time.Time
-	shutUntil                 time.Time
+	shutUntil, pacedUntil     time.Time
 	// isShared says that the last probe met another flow's queue. That swings widely, so the window gets two round trips extra.
 	isShared bool
-	probing  bool
-	probeAt  time.Time
+	// isPaced says that its pace holds it back, so that it can have those too and make no queue. A piece last met none at calmAt.
+	isPaced bool
+	calmAt  time.Time
+	probing bool
+	probeAt time.Time
 }
 
 type mark struct {
 	sent, received uint64
-	at             time.Time
+	// since is [Window.receivedSentAt], or at if nothing else was on its way.
+	at, since time.Time
 	// filled says that the window was in use, so that a low rate is the link's doing.
 	filled  bool
 	isProbe bool
@@ -67,7 +79,9 @@ func (w *Window) bytes() uint64 {
 		return uint64(max(firstBytes, w.Floor))
 	}
 	span := w.leastTrip + queueFor
-	if w.MostExtra > 0 {
+	if w.isPaced {
+		span += min(w.MostExtra, 2*w.leastTrip)
+	} else if w.MostExtra > 0 {
 		span += min(w.MostExtra, time.Duration(2*float64(w.leastTrip)*min(1, w.bytesPerSec*w.leastTrip.Seconds()/lossyBytes)))
 	} else if w.bytesPerSec > fastBytesPerSec || w.isShared {
 		span += 2 * w.leastTrip
@@ -77,7 +91,7 @@ func (w *Window) bytes() uint64 {
 
 // IsOpen reports whether another piece may be sent.
 func (w *Window) IsOpen(now time.Time) bool {
-	return !w.NeedsReceipt() && (w.probing || !now.Before(w.shutUntil))
+	return !w.NeedsReceipt() && (w.probing || !now.Before(w.shutUntil) && !now.Before(w.pacedUntil))
 }
 
 // NeedsReceipt reports that nothing else will open it. That may follow a receipt too, since a late one shrinks it.
@@ -120,12 +134,34 @@ func (w *Window) NoteSent(bytes int, now time.Time) {
 	if w.hasGapAfter(bytes) {
 		w.shutUntil = now.Add(pieceGap)
 	}
+	w.pace(bytes, now)
+	if w.sent == w.received {
+		w.receivedSentAt = now
+	}
 	w.sent += uint64(bytes)
-	w.marks = append(w.marks, mark{w.sent, w.received, now, w.isFull(), w.probing})
+	w.marks = append(w.marks, mark{w.sent, w.received, now, w.receivedSentAt, w.isFull(), w.probing})
 	if w.isFull() && w.probeAt.IsZero() {
 		w.probeAt = now.Add(leastPause)
 	}
 	w.probing = w.probing || w.isFull() && w.isThin() && now.After(w.probeAt)
+}
+
+// isExact reports that the link is known to hold less than lossyBytes. Any other must be overrated and asked in bursts, or its window would grow too slowly.
+func (w *Window) isExact() bool {
+	return w.MostPerSec > 0 && w.leastTrip > 0 && w.MostPerSec*w.leastTrip.Seconds() < lossyBytes
+}
+
+func (w *Window) pace(bytes int, now time.Time) {
+	perSec := w.MostPerSec
+	if perSec == 0 {
+		return
+	} else if w.isExact() { // a window opens all at once after a stall
+		perSec = min(perSec, paceGain*float64(w.bytes())/w.leastTrip.Seconds())
+	}
+	if earliest := now.Add(-paceBurst); w.pacedUntil.Before(earliest) {
+		w.pacedUntil = earliest
+	}
+	w.pacedUntil = w.pacedUntil.Add(time.Duration(float64(bytes) / perSec * float64(time.Second)))
 }
 
 // NoteReceived takes the receiver's word of how much it has had in all.
@@ -140,10 +176,17 @@ func (w *Window) NoteReceived(bytes uint64, now time.Time) {
 	m := w.marks[0]
 	trip := max(now.Sub(m.at), time.Millisecond)
 	rate := float64(bytes-m.received) / trip.Seconds()
+	if w.isExact() { // all that a lost packet has held up comes at once, though it crossed no faster than it was sent
+		rate = float64(bytes-m.received) / max(trip, m.at.Sub(m.since)).Seconds()
+	}
 	if w.received == 0 || trip < w.leastTrip {
 		w.leastTrip = trip
 	}
-	w.received = bytes
+	if w.MostPerSec > 0 && (trip-w.leastTrip-queueFor/2).Seconds() < float64(bytes-w.received)/w.MostPerSec {
+		w.calmAt = now
+	}
+	w.isPaced = w.MostPerSec > 0 && w.bytesPerSec >= pacedShare*w.MostPerSec && now.Sub(w.calmAt) < calmTrips*w.leastTrip
+	w.received, w.receivedSentAt = bytes, m.at
 	switch {
 	case m.isProbe && w.probing:
 		w.noteProbe(trip, now)

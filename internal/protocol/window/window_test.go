@@ -13,6 +13,9 @@ type link struct {
 	roundTrip   time.Duration
 	// othersQueue, if set, is how long another flow makes a packet wait.
 	othersQueue func(now time.Time) time.Duration
+	// lostEvery, if set, is how often a packet is lost. Nothing behind it is received for a round trip more.
+	lostEvery time.Duration
+	lostAt    time.Time
 
 	Window
 	now, idleAt time.Time
@@ -43,6 +46,9 @@ func (l *link) run(d time.Duration) (used float64, longest time.Duration) {
 			at := l.idleAt.Add(l.roundTrip)
 			if l.othersQueue != nil {
 				at = at.Add(l.othersQueue(l.now))
+			}
+			if l.lostEvery > 0 && l.now.Sub(l.lostAt) >= l.lostEvery {
+				l.lostAt, at = l.now, at.Add(l.roundTrip+l.idleAt.Sub(l.now))
 			}
 			l.answers = append(l.answers, answer{at, l.SentBytes()})
 		}
@@ -100,5 +106,36 @@ func TestTheQueueIsShortAgainOnceALinkHasBecomeThin(t *testing.T) {
 	l.run(2 * time.Minute)
 	if used, longest := l.run(time.Minute); used < 0.9 || longest > 1300*ms {
 		t.Errorf("it is %.0f%% used, with a queue of %v", 100*used, longest)
+	}
+}
+
+func TestLostPacketsDoNotLengthenAFilesQueue(t *testing.T) {
+	const bytesPerSec, runs = 64_000, 20
+	for name, c := range map[string]struct {
+		mostPerSec, leastUsed float64
+		longestQueue          time.Duration
+	}{
+		"told":          {0.92 * bytesPerSec, 0.88, 400 * ms},
+		"told too much": {1.1 * bytesPerSec, 0.7, 1100 * ms},
+	} {
+		used, longest := 0.0, time.Duration(0) // on average
+		for i := range time.Duration(runs) {
+			l := link{bytesPerSec: bytesPerSec, roundTrip: 600 * ms, lostEvery: 2*time.Second + i*100*ms}
+			l.MostExtra, l.MostPerSec = 2*time.Second, c.mostPerSec
+			l.run(30 * time.Second)
+			share, queue := l.run(time.Minute)
+			used, longest = used+share/runs, longest+queue/runs
+		}
+		if used < c.leastUsed || longest > c.longestQueue {
+			t.Errorf("%s, it uses %.0f%% of the link, with a queue of %v", name, 100*used, longest)
+		}
+	}
+}
+
+func TestAPacedWindowGrowsToFillALongLink(t *testing.T) {
+	l := link{bytesPerSec: 400_000, roundTrip: 600 * ms}
+	l.MostExtra, l.MostPerSec = 2*time.Second, 0.92*l.bytesPerSec
+	if used, _ := l.run(15 * time.Second); used < 0.65 {
+		t.Errorf("it uses %.0f%% of the link", 100*used)
 	}
 }
