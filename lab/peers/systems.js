@@ -41,6 +41,8 @@ const tideline = {
     await shapeLinks()
     const kbit = bytesPerSec => `${bytesPerSec * 8 / 1000}kbit`
     await serve('--uplink', kbit(shape.up_bytes_per_sec), '--downlink', kbit(shape.down_bytes_per_sec))
+    // All voters have restarted at once. Cut off before they are counted again, those that stay would have no quorum.
+    if (!isPair) await replicas.stayed.compact()
   },
   tidy: nothing,
   connect: nothing, // it dials by itself
