@@ -1,6 +1,6 @@
 # Finding the rate, and sounding a path
 
-**Status:** in use.
+**Status:** in use. [The sounding has since changed.](1040-a-gap-is-the-only-evidence.md)
 
 **Summary:** a node that is not told its link's speeds finds them from the queue in its modem, and the protocols pace by them. A path is taken to drop large packets only once it has been seen to.
 

@@ -399,6 +399,9 @@ Some numbers were never used.
 | 960 | [Why 43 depots found too few of their dropped values](960-why-43-depots-found-too-few-dropped-values.md) |
 | 961 | [Where a stayer's core went](961-where-a-stayers-core-went.md) |
 | 1020 | [Runs that went row by row](1020-runs-that-went-row-by-row.md) |
+| 1040 | [A gap is the only evidence of a narrow path](1040-a-gap-is-the-only-evidence.md) |
+| 1041 | [A write behind a file, on a link that loses packets](1041-a-write-behind-a-file.md) |
+| 1042 | [Senders, packers, and three faults that stay](1042-senders-packers-and-faults.md) |
 | 1060 | [A shorter manual](1060-a-shorter-manual.md) |
 | 1070 | [The return on 600 nodes, after the collapse](1070-the-return-on-600-nodes-after-the-collapse.md) |
 | 1071 | [A fleet of 3,000 sites](1071-a-fleet-of-3000-sites.md) |

@@ -20,7 +20,7 @@ Such a token may start one of the last 64 only for exactly one of its own prefix
 
 ## What it cost
 
-It can have 192 feeds on narrower prefixes, where it could have 256. A token for all keys can still take them all.
+It can have 192 feeds on narrower prefixes, where it could have 256. A token for all keys can still take all 256, but [not those of an admin](../1042-senders-packers-and-faults.md#the-faults).
 
 ## The test
 
