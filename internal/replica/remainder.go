@@ -14,6 +14,7 @@ import (
 const (
 	// A depot straggles once it has been in touch, and not current, for straggleAfter with its own downlink full. If the limit
 	// is elsewhere, as when many return, a difference from many sources is quicker than a remainder. It then waits for surelyStragglesAfter.
+	// See also [Replica.linkHasRoom].
 	straggleAfter, surelyStragglesAfter = 10 * time.Second, 2 * time.Minute
 	// A downlink that is not known is taken for full while it brings less than thinBytesPerSec.
 	thinBytesPerSec = 256 << 10
@@ -28,6 +29,10 @@ type straggling struct {
 	// levelAt is when the node was last current, or had nobody to catch up with.
 	levelAt    time.Time
 	levelBytes int64 // that it had received by then
+	// peakPerSec is the most that it has since received in a second. It had received sampledBytes by sampledAt.
+	peakPerSec   float64
+	sampledAt    time.Time
+	sampledBytes int64
 	// behindAt is when it was last found to straggle.
 	behindAt time.Time
 	isSo     bool
@@ -49,8 +54,12 @@ func (r *Replica) tendStraggling() {
 	isOnlyCutOff := r.mesh.Degree() == 0 || r.state == api.StateOffline && !r.relay.Trails(levelWithin)
 	if r.state == api.StateCurrent || s.levelAt.IsZero() || isOnlyCutOff && !s.isSo {
 		s.levelAt, s.levelBytes = now, r.receivedBytes()
+		s.sampledAt, s.sampledBytes, s.peakPerSec = now, s.levelBytes, 0
+	} else if took := now.Sub(s.sampledAt); took >= time.Second {
+		bytes := r.receivedBytes()
+		s.sampledAt, s.sampledBytes, s.peakPerSec = now, bytes, max(s.peakPerSec, float64(bytes-s.sampledBytes)/took.Seconds())
 	}
-	if r.hasLongBeenBehind(now.Sub(s.levelAt)) || s.isSo && r.relay.Trails(levelWithin) {
+	if behindFor := now.Sub(s.levelAt); (r.hasLongBeenBehind(behindFor) || s.isSo && r.relay.Trails(levelWithin)) && !r.linkHasRoom(behindFor) {
 		s.behindAt = now
 	}
 	if s.target != (epoch.ID{}) && r.epoch.Number >= s.target.Number {
@@ -71,11 +80,22 @@ func (r *Replica) hasLongBeenBehind(behindFor time.Duration) bool {
 	if behindFor <= straggleAfter || behindFor > surelyStragglesAfter || r.cfg.StraggleEagerly {
 		return behindFor > straggleAfter
 	}
-	perSec := float64(r.receivedBytes()-r.straggling.levelBytes) / behindFor.Seconds()
+	perSec := r.receivedPerSec(behindFor)
 	if told := r.cfg.DownlinkBytesPerSec; told > 0 {
 		return 2*perSec > float64(told)
 	}
 	return perSec < thinBytesPerSec
+}
+
+func (r *Replica) receivedPerSec(behindFor time.Duration) float64 {
+	return float64(r.receivedBytes()-r.straggling.levelBytes) / behindFor.Seconds()
+}
+
+// linkHasRoom reports that the downlink has shown that it is not thin, and is not half full. Such a node must not straggle, however
+// long it lags. It would be sent a run for each gap of a few seconds, and a swarm that did so everywhere never recovered. See journal 1000.
+func (r *Replica) linkHasRoom(behindFor time.Duration) bool {
+	peak := r.straggling.peakPerSec
+	return !r.cfg.StraggleEagerly && peak > thinBytesPerSec && 2*r.receivedPerSec(behindFor) < max(peak, float64(r.cfg.DownlinkBytesPerSec))
 }
 
 func (s *straggling) end() {
