@@ -88,6 +88,7 @@ func (u *upstream) self() leaf.Source {
 	}
 	if u.knowsWhoMayLink() {
 		self.Epoch = r.epoch
+		self.CatchingUp = r.state == api.StateRejoining && r.newest() == r.epoch && r.sync.storing.holds && !r.damaged()
 	}
 	return self
 }

@@ -1,6 +1,7 @@
 package leafsim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,26 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/lab/simnet"
 )
+
+// In a large return every hub is stale until it has the backlogs, and the next would be no better.
+func TestALeafStaysForAMinuteWithAnUpstreamThatIsTakingInABacklog(t *testing.T) {
+	s, ship := withShip(t, 0)
+	returner, upstream := s.hubs[2], func() string { return ship.status().Leaf.Upstream }
+	s.Isolate(returner.Node)
+	for i := range 5000 {
+		returner.write(api.Put, fmt.Sprint("backlog/", i), fmt.Sprintf(`{"v":%q}`, s.noise(400)))
+	}
+	s.await("the hubs notice", time.Minute, func() bool { return returner.status().State == api.StateOffline })
+	s.hubs[1].Path.UplinkBytesPerSec = 15_000
+	s.Heal()
+	s.Partition(simnet.Machines(s.hubs[0]), simnet.Machines(returner))
+	s.await("the upstream is stale", time.Minute, func() bool { return s.hubs[0].status().State == api.StateRejoining })
+	ship.write(api.Put, "up", `{}`)
+	after := s.await("its write is passed on", 30*time.Second, func() bool { return s.hubs[1].has("up") })
+	if after += s.await("the leaf moves", 65*time.Second-after, func() bool { return upstream() != s.hubs[0].Name }); after < 55*time.Second {
+		t.Errorf("it left after %v", after)
+	}
+}
 
 // Every site has written one of the leaf's keys in this epoch, so its position takes longer to send than it would wait for an answer.
 func TestAThinLeafHandsInAheadOfALongPosition(t *testing.T) {

@@ -116,6 +116,8 @@ type line struct {
 	upAt     time.Time
 	dialTook time.Duration
 	heard    bool
+	// catchingUp is the upstream's [Source.CatchingUp].
+	catchingUp bool
 	// usefulAt is when the upstream was last current, on an epoch that the leaf follows. It has been so since usefulSince.
 	usefulAt, usefulSince time.Time
 
@@ -245,7 +247,7 @@ func (c *Client) takePulse(l *line, p pulse) {
 	if p.current && !l.Current {
 		l.wantedAt = time.Time{} // its updates count for more from now on
 	}
-	l.Current, l.Tokens, l.HasAll, l.Leaps = p.current, p.tokens, l.HasAll || p.hasAll, p.leaps
+	l.Current, l.catchingUp, l.Tokens, l.HasAll, l.Leaps = p.current, p.catchingUp, p.tokens, l.HasAll || p.hasAll, p.leaps
 	for _, d := range p.lacks {
 		if !slices.ContainsFunc(l.Lacks, func(known clock.Dot) bool { return known.Writer == d.Writer }) {
 			l.Lacks = append(l.Lacks, d)

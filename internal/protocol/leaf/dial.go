@@ -86,7 +86,9 @@ func (l *line) longestSilence() time.Duration {
 }
 
 func (c *Client) hasLostPatience(l *line, now time.Time) bool {
-	if !l.usefulAt.IsZero() {
+	if l.catchingUp && c.node.Follows(l.Epoch) {
+		return now.Sub(cmp.Or(l.usefulAt, l.upAt)) > catchingUpPatience
+	} else if !l.usefulAt.IsZero() {
 		return now.Sub(l.usefulAt) > usualPatience
 	}
 	first, limit := firstPatience, usualPatience

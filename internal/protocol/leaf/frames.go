@@ -82,6 +82,7 @@ type pulse struct {
 	current, sureOfTime, level bool
 	// hasAll says that the upstream holds all that the leaf's position names.
 	hasAll          bool
+	catchingUp      bool // see [Source.CatchingUp]
 	updates, tokens uint64
 	epoch           epoch.ID // zero if it has not changed
 	lacks           []clock.Dot
@@ -148,7 +149,7 @@ func (w want) encode() []byte {
 
 func (p pulse) encode() []byte {
 	hasEpoch := p.epoch != epoch.ID{}
-	b := appendDurations([]byte{framePulse, flags(p.current, p.sureOfTime, p.level, hasEpoch, p.hasAll)}, p.at)
+	b := appendDurations([]byte{framePulse, flags(p.current, p.sureOfTime, p.level, hasEpoch, p.hasAll, p.catchingUp)}, p.at)
 	b = wire.AppendUvarint(wire.AppendUvarint(wire.AppendVarint(b, p.timeOfDay), p.updates), p.tokens)
 	if b = clock.AppendDots(b, p.lacks); hasEpoch {
 		b = p.epoch.Append(b)
@@ -218,7 +219,7 @@ func readWant(r *wire.Reader) (w want) {
 
 func readPulse(r *wire.Reader) (p pulse) {
 	var hasEpoch bool
-	readFlags(r, &p.current, &p.sureOfTime, &p.level, &hasEpoch, &p.hasAll)
+	readFlags(r, &p.current, &p.sureOfTime, &p.level, &hasEpoch, &p.hasAll, &p.catchingUp)
 	p.at, p.timeOfDay, p.updates, p.tokens = readDuration(r), r.Varint(), r.Uvarint(), r.Uvarint()
 	if p.lacks = clock.ReadDots(r); hasEpoch {
 		p.epoch = epoch.ReadID(r)

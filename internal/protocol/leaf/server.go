@@ -31,7 +31,9 @@ type Source struct {
 	Genesis epoch.Hash
 	Epoch   epoch.ID
 	// Current says that its answers are not stale, and that it takes changes.
-	Current    bool
+	Current bool
+	// CatchingUp says that it is stale, but sound, in touch and on the newest epoch. Leaves are told from [host.Version12] on.
+	CatchingUp bool
 	TimeOfDay  time.Time
 	SureOfTime bool
 	// Leaps is an account of how that time has leapt, for leaves from [host.Version12] on.
@@ -216,7 +218,8 @@ func (sv *Server) tell(s *session, now time.Time) {
 		s.welcomedAsCurrent = self.Current
 		send(sv.host, s.link, welcome{sv.cfg.WrittenBy(s.peer.Name), self.Writer})
 	}
-	hasNews := self.Epoch != s.told.Epoch || self.Current != s.told.Current || self.Tokens != s.told.Tokens || self.Leaps != s.told.Leaps
+	hasNews := self.Epoch != s.told.Epoch || self.Current != s.told.Current || self.Tokens != s.told.Tokens || self.Leaps != s.told.Leaps ||
+		self.CatchingUp != s.told.CatchingUp
 	if hasNews || !now.Before(s.pulseAt) {
 		sv.pulse(s, now, s.waiting && s.feed.Lag() == Level)
 	}
@@ -233,7 +236,7 @@ func (sv *Server) pulse(s *session, at time.Time, isLevel bool) {
 		p.epoch = self.Epoch
 	}
 	if s.peer.Version >= host.Version12 {
-		p.leaps = self.Leaps
+		p.leaps, p.catchingUp = self.Leaps, self.CatchingUp
 	}
 	if self.Current && now.Sub(s.lacksAt) >= pulseEvery { // whatever has not moved since the last look is not on its way here
 		before := s.lacks

@@ -29,6 +29,8 @@ const (
 	// An upstream that is of no use is left for the next after firstPatience, which doubles each time that all have been tried.
 	// One that has served well gets usualPatience, which is also the most for one that cannot even take the leaf's writes.
 	firstPatience, usualPatience, longestPatience = time.Second, 10 * time.Second, 2 * time.Minute
+	// One that is only catching up gets catchingUpPatience. In a large return all are, and leaves that went round them would never hand in. See journal 1032.
+	catchingUpPatience = time.Minute
 
 	// From epochsAlone on, a pace is met by the hourly epochs, each of which may be epochGrace late.
 	epochsAlone, epochGrace = time.Hour, 5 * time.Minute
