@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -29,11 +30,17 @@ func (r *Result) Report() string {
 	p.timed = slices.DeleteFunc(slices.Clone(r.Records), func(c Record) bool { return c.Site == victim })
 	p.line("%d hubs, %d depots and %d ships on %s, with %d documents and %.1f edits a second each, and %d idle sites. The past of %d writers for %d days. Seed %d.",
 		s.Hubs, s.Depots, s.Ships, s.ShipLink, s.Docs, s.Rate, s.IdleSites, s.Writers, s.AgeDays, s.Seed)
-	p.line("A third were away for %d minutes. There were %d voters. %d full nodes had cores of their own: %d for a hub, and %d for a depot.", r.MinutesAway, r.Voters,
+	p.line("A third were away for %d minutes. The last compaction had %d voters. %d full nodes had cores of their own: %d for a hub, and %d for a depot.", r.MinutesAway, r.Voters,
 		len(slices.DeleteFunc(slices.Clone(r.Records), func(c Record) bool { return !c.HasOwnCores })), s.HubCores, s.DepotCores)
 	done := valuesOf(p.timed, func(c Record) float64 { return seconds(c.done()) })
 	p.line("Half, 90%% and all of the sites were done after %s s.", spread(done, 1))
 	p.limit()
+	ships := map[string]float64{}
+	for _, c := range p.timed {
+		ships[c.Upstream]++
+	}
+	delete(ships, "")
+	p.line("At the heal the dead hub had %.0f ships, and %d hubs had any: %s.", ships[s.nameOf(victim)], len(ships), spread(slices.Collect(maps.Values(ships)), 0))
 	head := "\nhalf / 90% / all"
 	for _, g := range groups {
 		if members := slices.DeleteFunc(slices.Clone(p.timed), func(c Record) bool { return s.groupOf(c.Site) != g }); len(members) > 0 {
@@ -177,8 +184,8 @@ func (p *report) last() {
 		slices.SortStableFunc(members, func(a, b Record) int { return cmp.Compare(b.done(), a.done()) })
 		for _, c := range members[:min(len(members), 3)] {
 			s, note := c.UntilDone, ""
-			if c.Site >= p.Scenario.Hubs && p.Scenario.upstreamsOf(c.Site)[0] == victim {
-				note = "; it had dialled the dead hub first"
+			if c.Upstream == p.Scenario.nameOf(victim) {
+				note = "; its upstream was the dead hub"
 			}
 			p.line("%s at %.1f s, on machine %d of slowness %.1f: computing %.0f%%, queued %.0f%%, sending %.0f%%, disk %.0f%%; it last lacked %s%s",
 				p.Scenario.nameOf(c.Site), seconds(c.done()), c.Machine, c.FixedWork.Seconds()/usual,

@@ -78,7 +78,9 @@ type Record struct {
 	UpToNinety, UntilDone Shares
 	// ComputingBefore is its processor's seconds during the margin.
 	ComputingBefore float64
-	Reads, Writes   bench.Histogram
+	// Upstream is a ship's, at the heal.
+	Upstream      string
+	Reads, Writes bench.Histogram
 	// NetChangeBytes is that of its own documents during the outage.
 	NetChangeBytes int
 	Epochs         []Epoch

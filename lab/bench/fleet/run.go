@@ -85,10 +85,14 @@ func Run(ctx context.Context, scenario Scenario, machine Machine) (*Result, erro
 }
 
 func (r *run) closeSites() {
+	var closing sync.WaitGroup
 	for _, s := range r.here {
-		s.process.Swap(nil).Stop(false)
-		_ = s.port.Close() // the run is over
+		closing.Go(func() {
+			s.process.Swap(nil).Stop(false)
+			_ = s.port.Close() // the run is over
+		})
 	}
+	closing.Wait()
 }
 
 func (r *run) say(format string, args ...any) {

@@ -119,7 +119,7 @@ func (r *run) compact(why string, chosen func(int) bool) uint64 {
 				status.Epoch, err = s.api.Compact(ctx)
 			}
 			if err == nil {
-				number, r.result.Voters = status.Epoch.Number, len(status.Voters)
+				number, r.result.Voters = status.Epoch.Number, len(status.Voters) // who have voted on it
 			}
 			return err == nil
 		})
@@ -174,7 +174,7 @@ func (r *run) outage() (epoch uint64) {
 	round := 0
 	play := func(minutes int) {
 		round, r.result.MinutesAway = round+1, r.result.MinutesAway+minutes
-		r.step(fmt.Sprintf("play up to minute %d", r.result.MinutesAway), everyone, func(ctx context.Context, s *site) error { return s.play(ctx, minutes) })
+		r.step(fmt.Sprintf("play up to minute %d", r.result.MinutesAway), everyone, func(_ context.Context, s *site) error { return s.play(minutes) })
 		r.settle("hour", round, r.stays)
 	}
 	for hour, minutes := 1, 30; hour <= r.Hours; hour, minutes = hour+1, 60 {
@@ -224,7 +224,7 @@ func (r *run) heal(epoch uint64) {
 	var loads sync.WaitGroup
 	defer loads.Wait()
 	defer stop()
-	r.step("run the load", everyone, func(_ context.Context, s *site) error {
+	r.step("run the load", everyone, func(ctx context.Context, s *site) error {
 		if s.index != victim {
 			loads.Go(func() { s.load(loading) })
 		}
@@ -232,6 +232,9 @@ func (r *run) heal(epoch uint64) {
 		time.Sleep(r.Margin)
 		used := s.sharesBetween(before, s.look()).Computing
 		s.update(func(c *Record) { c.ComputingBefore = used })
+		if status, err := s.api.Status(ctx); err == nil && status.Leaf != nil {
+			s.update(func(c *Record) { c.Upstream = status.Leaf.Upstream })
+		}
 		return s.mark(marks{"backlog", 1, r.isAway})
 	})
 	at := decide(r, "agree on the heal", func() (time.Time, error) { return time.Now().Add(time.Second), nil })

@@ -205,10 +205,9 @@ func (s *site) edit(st *stream, count int) ([]api.Edit, error) {
 	return edits, s.write(edits)
 }
 
-func (s *site) play(ctx context.Context, minutes int) (err error) {
+func (s *site) play(minutes int) (err error) {
 	for i := 0; i < len(s.streams) && err == nil; i++ {
 		_, err = s.edit(s.streams[i], int(s.rateOf(s.streams[i])*60*float64(minutes)))
-		err = errors.Join(err, ctx.Err())
 	}
 	return err
 }
