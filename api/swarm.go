@@ -76,6 +76,8 @@ type Unshared struct {
 	Lists []string `json:"lists,omitempty"`
 	// Files counts those that this node holds, and that two keepers in touch are not known to have.
 	Files int `json:"files,omitempty"`
+	// Records counts those of its writes' history that two keepers are not known to have. The segments that they are in count among the files.
+	Records int `json:"records,omitempty"`
 	// Alone says that the swarm has no other depot, so that nothing can be shared.
 	Alone bool `json:"alone,omitempty"`
 	// Confirmed is set only on request. Other depots have just said that their disks have all that this one had when it was asked.

@@ -56,6 +56,7 @@ or in the file named by --config. Flags win over variables, and those over the f
 		indexCommand(),
 		ruleCommand(),
 		fileCommand(),
+		historyCommand(),
 		watchCommand(),
 		changesCommand(),
 		sinkCommand(),

@@ -282,7 +282,7 @@ func tuneRuntime(ctx context.Context, budget memory.Budget) {
 func warnOfUnshared(n runningNode, log *slog.Logger) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
-	if s, err := n.Status(ctx, false); err == nil && !s.Unshared.Alone && (s.Unshared.Changes > 0 || s.Unshared.Files > 0 || len(s.Unshared.Lists) > 0) {
+	if s, err := n.Status(ctx, false); err == nil && !s.Unshared.Alone && (s.Unshared.Changes > 0 || s.Unshared.Files+s.Unshared.Records > 0 || len(s.Unshared.Lists) > 0) {
 		log.Warn("stopping with data that may exist on no other disk, so keep this one", "only_here", describeUnshared(s.Unshared))
 	}
 }

@@ -106,6 +106,9 @@ func describeUnshared(u api.Unshared) string {
 	if u.Files > 0 {
 		parts = append(parts, fmt.Sprintf("%d files", u.Files))
 	}
+	if u.Records > 0 {
+		parts = append(parts, fmt.Sprintf("%d records of history", u.Records))
+	}
 	if len(u.Lists) > 0 {
 		parts = append(parts, "perhaps the superseded lists of "+someNames(u.Lists))
 	}
@@ -128,7 +131,7 @@ func awaitCurrent(ctx context.Context, c *call) (api.Status, error) {
 		switch {
 		case err == nil && h.done(status, asked):
 			return status, nil
-		case err == nil && h.seemsDone && status.Unshared.Files == 0:
+		case err == nil && h.seemsDone && status.Unshared.Files+status.Unshared.Records == 0:
 			state = "asking whether another depot has everything"
 		case err == nil && status.State == api.StateCurrent && status.Compaction.Uncounted:
 			state = "waiting for its vote to count; restart no more voters"

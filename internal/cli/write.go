@@ -125,6 +125,7 @@ type writeTerms struct {
 	once   *string
 	copies *int
 	wait   *time.Duration
+	actor  *string
 }
 
 func addWriteTerms(flags *pflag.FlagSet) writeTerms {
@@ -137,12 +138,16 @@ func addWriteTerms(flags *pflag.FlagSet) writeTerms {
 	// journal/85-copies-sessions-and-tokens.md.
 	copies := flags.Int("copies", 0, "wait until this `many` depots have the write on disk")
 	wait := flags.Duration("copies-wait", api.DefaultWait, "how long to wait for --copies")
-	return writeTerms{flags, once, copies, wait}
+	actor := flags.String("actor", "", "the `name` of whom the write is for, in its record of history")
+	return writeTerms{flags, once, copies, wait, actor}
 }
 
 func (t writeTerms) options() (opts []client.WriteOption) {
 	if t.flags.Changed("idempotency-key") {
 		opts = append(opts, client.IdempotencyKey(*t.once))
+	}
+	if *t.actor != "" {
+		opts = append(opts, client.Actor(*t.actor))
 	}
 	if *t.copies != 0 {
 		opts = append(opts, client.Copies(*t.copies, *t.wait))

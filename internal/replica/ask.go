@@ -24,7 +24,7 @@ const (
 	askRules              // see rules.go
 )
 
-const askKeep = 16 // see files.go
+const askKeep, askHistory = 16, 17 // see files.go and history.go
 
 func (r *Replica) newAsk() *ask.Ask {
 	cfg := ask.Config{Name: r.cfg.Store.Name, Pressing: askHome, Apart: askKeep, AnswerAtOnce: func(request []byte) ([]byte, bool) {
@@ -40,6 +40,8 @@ func (r *Replica) newAsk() *ask.Ask {
 			return r.aside.AnswerAtOnce(request[1:])
 		case askKeep:
 			return r.files.keep.AnswerAtOnce(request[1:])
+		case askHistory:
+			return r.history.AnswerAtOnce(request[1:])
 		case askHome:
 			return r.homes.AnswerAtOnce(request[1:])
 		}
@@ -60,6 +62,8 @@ func (r *Replica) newAsk() *ask.Ask {
 			return r.lapsed.Answer(request[1:])
 		case askKeep:
 			return r.files.keep.Answer(request[1:])
+		case askHistory:
+			return r.history.Answer(ctx, request[1:])
 		case askRules:
 			return r.Rules().Answer(request[1:])
 		}

@@ -87,6 +87,7 @@ func (r *Replica) tendFiles() {
 		f.keep.TouchAll()
 	}
 	f.keep.Tick()
+	r.history.Tick()
 	r.countFiles()
 	if !r.cfg.Keeper && !f.keep.IsKeeper() || r.state != api.StateCurrent || !f.enlist.ready(r) || r.members.Outdated() {
 		return
@@ -145,7 +146,12 @@ func (r *Replica) receiveApart(link host.Link, frame host.Frame) error {
 }
 
 // keyList names an upload's key in an alarm. Only keys in a list are hidden from a token that may not see them.
-func keyList(name string) []string { return []string{view.FileKey(name)} }
+func keyList(name string) []string {
+	if strings.HasPrefix(name, view.SegmentMark) {
+		return []string{"(a segment of history)"}
+	}
+	return []string{view.FileKey(name)}
+}
 
 // FileStatus is nil while the swarm has none. Unshared counts those of which this node may have the only copy.
 func (r *Replica) FileStatus() (status *api.FileStatus, unshared int, alarms []api.Alarm) {
@@ -158,7 +164,8 @@ func (r *Replica) FileStatus() (status *api.FileStatus, unshared int, alarms []a
 			"They are copied as soon as one can take them. If this lasts, bring back, remove or make room on the others: %s", s.Short, keyList(s.ShortExample), strings.Join(s.Keepers, ", ")))
 	}
 	if s.Lost > 0 {
-		alarms = append(alarms, api.Alarmf(api.AlarmFilesLost, "files have no sound copy at any site, %d in all, such as %.200q. Restore a keeper's backup, upload them again, or delete them",
+		alarms = append(alarms, api.Alarmf(api.AlarmFilesLost, "files have no sound copy at any site, %d in all, such as %.200q. Restore a keeper's backup, upload them again, or delete them. "+
+			"To give up records of history, run here: tideline losses clear history",
 			s.Lost, keyList(s.LostExample)))
 	}
 	return &api.FileStatus{

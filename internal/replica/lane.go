@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // A leaf with urgent prefixes runs a second replica for them, its *lane*: a partial leaf under the same name, with a link of its own.
@@ -17,6 +18,15 @@ func (r *Replica) sibling() (_ *Replica, settled bool) {
 		return nil, true
 	}
 	return r.cfg.Sibling()
+}
+
+// laneStore is [Replica.sibling] for its store.
+func (r *Replica) laneStore() (*store.Store, bool) {
+	lane, settled := r.sibling()
+	if lane == nil {
+		return nil, settled
+	}
+	return lane.store, settled
 }
 
 // answerAsHome is [home.Homes.Answer] for either, since all requests come by the first one's link.

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/protocol/leaf"
 	"github.com/tidewater-freight/tideline/internal/protocol/partial"
 	"github.com/tidewater-freight/tideline/internal/protocol/rounds"
+	"github.com/tidewater-freight/tideline/internal/replica/history"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/proxy"
 	"github.com/tidewater-freight/tideline/internal/replica/rules"
@@ -161,15 +162,17 @@ func (u *upstream) failed(link host.Link, err error) {
 	}
 }
 
-// screenOf lets only the requests of homes, forwarded writes, its own keys' files and word of its rules cross a partial leaf's link. The others would tell it of other keys.
+// screenOf lets only the requests of homes, forwarded writes, its own keys' files and histories, and word of its rules cross a partial leaf's link. The others would tell it of other keys.
 func screenOf(name string, keys share.Share) *ask.Screen {
-	return &ask.Screen{Answer: home.ScreenAnswer, Opaque: askKeep, Request: func(request []byte, isLeafs bool) (screened []byte) {
+	return &ask.Screen{Answer: home.ScreenAnswer, Opaque: []byte{askKeep, askHistory}, Request: func(request []byte, isLeafs bool) (screened []byte) {
 		switch kind, rest := request[0], request[1:]; {
 		case kind == askHome:
-			screened = home.ScreenRequest(keys, rest)
+			screened = home.ScreenRequest(rest, name, isLeafs, keys)
 		case kind == askProxy && isLeafs:
 			screened = proxy.Screen(name, keys, rest)
 		case kind == askKeep && keep.Screen(rest, name, isLeafs, func(upload string) bool { return keys.Read.Has(view.FileKey(upload)) }):
+			screened = rest
+		case kind == askHistory && history.Screen(rest, name, isLeafs, keys):
 			screened = rest
 		case kind == askRules && isLeafs:
 			screened = rules.Screen(name, rest)

@@ -12,6 +12,7 @@
 //	lapsed   brings it those that deadlines take
 //	home     gives final answers for the zones whose home this is, and asks for the others'
 //	keep     brings files' bytes to their keepers, and to whoever asks
+//	history  seals the records of documents' changes into such files, and searches them
 //	rules    tells the swarm which rules this site enforces
 //	fleet    tells every full node how each site is
 //	leaf     serves leaves, or on a leaf stands in for the first three
@@ -76,6 +77,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/fleet"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/replica/history"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
 	"github.com/tidewater-freight/tideline/internal/replica/losses"
 	"github.com/tidewater-freight/tideline/internal/replica/membership"
@@ -192,6 +194,7 @@ type Replica struct {
 	lapsed   *lapsed.Keeper
 	homes    *home.Homes
 	reporter *rules.Reporter
+	history  *history.Service
 	fleet    reporting
 	catchup  *catchup.Tracker
 	revoked  *revoked.Check
@@ -323,6 +326,7 @@ func Open(ctx context.Context, h host.Host, cfg Config) (*Replica, error) {
 	r.reporter = r.newReporter()
 	r.openFleet()
 	r.openFiles(blobs)
+	r.openHistory()
 	r.sync.may = r.may
 	r.sync.judged = r.relay.NoteApplied
 

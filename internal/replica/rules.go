@@ -6,7 +6,6 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/host"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/replica/rules"
-	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
 // Rules is the node's access to the swarm's rules. Any goroutine may call it.
@@ -17,13 +16,7 @@ func (r *Replica) newReporter() *rules.Reporter {
 	cfg := rules.Config{
 		Book: r.Rules(), Name: r.cfg.Store.Name, Chore: &lentChore{chore{urgent: true}, r}, Now: r.host.Now,
 		MayReport: func() bool { return !isLane && !r.front.IsRetired() && !r.members.HasUnlistedLeaves() },
-		Lane: func() (*store.Store, bool) {
-			lane, settled := r.sibling()
-			if lane == nil {
-				return nil, settled
-			}
-			return lane.store, settled
-		},
+		Lane:      r.laneStore,
 	}
 	if r.leaf == nil {
 		return &rules.Reporter{Config: cfg}

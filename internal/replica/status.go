@@ -59,6 +59,9 @@ func (r *Replica) Status(fullClock bool) api.Status {
 	var ofFiles []api.Alarm
 	s.Files, s.Unshared.Files, ofFiles = r.FileStatus()
 	s.Raise(ofFiles...)
+	if r.cfg.Leaf.Lane == "" {
+		s.Unshared.Records = r.history.Unshared()
+	}
 	health := r.store.Health()
 	s.Raise(slices.Concat(health.Alarms, r.mesh.Alarms(), r.relay.Alarms(), vote.Alarms, r.ownAlarms())...)
 	if vote.Stall != "" && r.catchup.MayBeOutgrown() { // the vote's own account would ask for this node to be brought back

@@ -40,6 +40,8 @@ type history struct {
 	// cut is that of the newest epoch.
 	cut    clock.Vector
 	copies map[*depot]*memfs.FS
+	// afterFault may be set.
+	afterFault func(*depot)
 }
 
 // write is one that was acknowledged.
@@ -179,6 +181,9 @@ func (h *history) work(d *depot) {
 }
 
 func (h *history) fault(d *depot) {
+	if h.afterFault != nil {
+		defer h.afterFault(d)
+	}
 	switch n := h.rng.IntN(20); {
 	case n < 4:
 		h.tracef("%s is cut off", d.Name)

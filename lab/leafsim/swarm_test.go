@@ -49,6 +49,8 @@ type swarm struct {
 	skew           time.Duration // of every wall clock
 	guessesEagerly bool
 	layout         snapshot.Layout
+	// quietAfter is how long the nodes may go on making changes by themselves, as they do to report on documents' histories.
+	quietAfter time.Duration
 }
 
 // depot is a full node, or a leaf.
@@ -264,7 +266,7 @@ func (s *swarm) converge() {
 		longest = max(longest, d.leaf.Pace)
 	}
 	level, since := "", s.Elapsed()
-	s.await("all converge", longest+2*time.Minute, func() bool {
+	s.await("all converge", longest+s.quietAfter+2*time.Minute, func() bool {
 		first := s.hubs[0].status()
 		if first.Clock != level || slices.ContainsFunc(s.all(), func(d *depot) bool {
 			status := d.status()

@@ -12,7 +12,7 @@ import (
 	"strings"
 )
 
-const promises = 108
+const promises = 111
 
 // A judge holds a record, and what can be worked out from it about who may have seen what.
 type judge struct {

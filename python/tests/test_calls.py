@@ -107,6 +107,18 @@ class TestCalls(SwarmTest):
         self.db.delete_rule("weights")
         self.db.put("manifest/2", {"tons": 25})
 
+    def test_a_history(self) -> None:
+        self.assertEqual(self.db.put_history("manifests", "manifest/", keep=3600)["prefix"], "manifest/")
+        self.db.put("manifest/1", {"tons": 20})
+        self.db.acting_for("Åse").patch("manifest/1", {"tons": 25})
+        first = self.db.history("manifest/1", limit=1)
+        (record,) = self.db.history("manifest/1", after=first["next"])["records"]
+        self.assertEqual((record["actor"], record["before"], record["after"]), ("Åse", {"tons": 20}, {"tons": 25}))
+        self.db.erase_history("manifest/1")
+        self.assertEqual(self.db.history("manifest/1")["records"], [])
+        self.db.delete_history("manifests")
+        self.assertEqual(self.db.histories(), [])
+
     def test_a_floor(self) -> None:
         until(lambda: self.db.status()["state"] == "current")
         run("home", "open", "oslo", "--url", f"http://{self.oslo.api}")

@@ -17,6 +17,9 @@ type Set struct {
 	// IDs has those of Rules, and of any that are about keys which the node does not hold. It is sorted.
 	IDs      []string
 	prefixes share.Prefixes
+
+	Histories       []History // by name
+	HasHadHistories bool
 }
 
 // hidden starts the name of a setting that tells a partial leaf nothing but an id. No rule's name does.
@@ -31,6 +34,8 @@ func ParseSet(group string) *Set {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		if id, isHidden := strings.CutPrefix(name, hidden); isHidden {
 			s.IDs = append(s.IDs, id)
+		} else if history, isHistory := strings.CutPrefix(name, HistoryPrefix); isHistory {
+			s.addHistory(history, settings[name])
 		} else if r, err := parse(name, settings[name]); err == nil {
 			s.Rules, s.IDs, prefixes = append(s.Rules, r), append(s.IDs, r.ID), append(prefixes, r.Prefix)
 		}
@@ -46,7 +51,7 @@ func Within(group string, keys share.Prefixes) string {
 	for name, text := range gjson.Parse(group).ForEach {
 		if keys.Meets(gjson.Get(text.Str, "prefix").Str) {
 			told[name.Str] = text.Str
-		} else {
+		} else if !strings.HasPrefix(name.Str, HistoryPrefix) {
 			told[hidden+gjson.Get(text.Str, "id").Str] = ""
 		}
 	}

@@ -17,6 +17,23 @@ import (
 // with all that it rests on, or until the wait is over. It returns how many are known to have it.
 // An empty change stands for all the writes that have been made on this disk.
 func (n *Node) AwaitCopies(ctx context.Context, change string, want int, wait time.Duration) (int, error) {
+	deadline := time.Now().Add(wait)
+	if want <= 1 || n.historian() == nil {
+		return n.awaitChanges(ctx, change, want, wait)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	recorded := make(chan int, 1)
+	go func() { recorded <- n.awaitRecords(ctx, change, want, deadline) }()
+	count, err := n.awaitChanges(ctx, change, want, wait)
+	if count <= 1 {
+		return count, err
+	}
+	return min(count, <-recorded), err
+}
+
+// awaitChanges is [Node.AwaitCopies], less the records of history.
+func (n *Node) awaitChanges(ctx context.Context, change string, want int, wait time.Duration) (int, error) {
 	needs, err := n.needsOf(change)
 	if err != nil {
 		return 0, err

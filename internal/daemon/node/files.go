@@ -44,17 +44,17 @@ func (n *Node) PutFile(ctx context.Context, in files.Incoming, copies int, wait 
 	}
 	r.Copies = 1 // the upload stands whatever becomes of the wait, so an error only ends that early
 	if deadline := time.Now().Add(wait); copies > 1 {
-		described, _ := n.AwaitCopies(ctx, r.Change, copies, wait)
-		if described >= copies && n.awaitKeep(ctx, deadline, func(k *keep.Keep) bool { return k.IsCopied(name) }) {
+		described, _ := n.awaitChanges(ctx, r.Change, copies, wait)
+		if described >= copies && n.awaitOnLoop(ctx, deadline, func() bool { return n.replica.Keep().IsCopied(name) }) {
 			r.Copies = copies
 		}
 	}
 	return r, nil
 }
 
-// awaitKeep reports whether something comes to hold by a deadline.
-func (n *Node) awaitKeep(ctx context.Context, deadline time.Time, check func(*keep.Keep) bool) (holds bool) {
-	for pause := time.Millisecond; n.onLoop(ctx, func() { holds = check(n.replica.Keep()) }) == nil; pause = min(2*pause, 2*lookEvery) {
+// awaitOnLoop reports whether something comes to hold by a deadline.
+func (n *Node) awaitOnLoop(ctx context.Context, deadline time.Time, check func() bool) (holds bool) {
+	for pause := time.Millisecond; n.onLoop(ctx, func() { holds = check() }) == nil; pause = min(2*pause, 2*lookEvery) {
 		if holds || time.Now().After(deadline) {
 			break
 		}
@@ -66,7 +66,7 @@ func (n *Node) awaitKeep(ctx context.Context, deadline time.Time, check func(*ke
 // confirmFiles asks the keepers afresh whether they have every file that this node holds now.
 func (n *Node) confirmFiles(ctx context.Context, deadline time.Time) bool {
 	var isDone func() bool
-	return n.onLoop(ctx, func() { isDone = n.replica.Keep().Confirm() }) == nil && n.awaitKeep(ctx, deadline, func(*keep.Keep) bool { return isDone() })
+	return n.onLoop(ctx, func() { isDone = n.replica.Keep().Confirm() }) == nil && n.awaitOnLoop(ctx, deadline, isDone)
 }
 
 // OpenFile waits a while for an upload's bytes. If they are still on their way it fails with [keep.ErrFetching], and says how many have come.
@@ -144,12 +144,15 @@ const backupPatience, laterPatience = 10 * time.Second, time.Second
 // filesFor is [lists.Lists.Files]. A depot fetches the files that it lacks. A leaf is on a thin link, and does not.
 func (n *Node) filesFor(ctx context.Context, v *view.View) (add func(backup.Writer) error, err error) {
 	var uploads []files.Upload
-	err = files.Each(ctx, v, func(u files.Upload) error {
+	err = files.Each(ctx, v, "", func(u files.Upload) error {
 		uploads = append(uploads, u)
 		return nil
 	})
 	return func(b backup.Writer) error {
 		lacking, patience, fetches := 0, map[string]time.Duration{}, !n.replica.IsLeaf()
+		if ctx.Value(unsealed{}) != nil {
+			lacking++
+		}
 		for i, u := range uploads {
 			var c files.Content
 			if fetches && i%fetchAhead == 0 {

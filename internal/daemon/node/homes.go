@@ -41,7 +41,7 @@ func (n *Node) Transact(transactions []*store.Transaction) []api.View {
 // A negative wait leaves it to the node how long.
 func (n *Node) Forward(ctx context.Context, to *home.Elsewhere, edits []api.Edit, idempotencyKey string, wait time.Duration) (r api.Receipt, shown bool, err error) {
 	began := time.Now()
-	to.Guard = store.GuardOf(ctx)
+	to.Guard, to.Author = store.GuardOf(ctx), n.authorOf(ctx)
 	a, err := await(ctx, n, func(done func(home.Answer, error)) {
 		n.replica.Homes().ForwardWrite(to, edits, idempotencyKey, wait, func(a home.Answer) { done(a, nil) })
 	})

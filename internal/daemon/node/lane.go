@@ -67,6 +67,7 @@ func (n *Node) pair(cfg Config, rc *replica.Config) {
 	}
 	if cfg.Leaf.Lane != "" {
 		rc.Share, _ = share.Parse(cfg.Leaf.Lane) // its caller has encoded it
+		n.bulk = func() *Node { bulk, _ := cfg.Sibling(); return bulk }
 	}
 	rc.Sibling = func() (*replica.Replica, bool) {
 		other, settled := cfg.Sibling()

@@ -108,14 +108,16 @@ type Node struct {
 	meter     *traffic.Meter
 	unlock    io.Closer
 	stop      context.CancelFunc
-	stopped   chan struct{}
-	last      lastFigures
-	gate      gate
-	age       diskAge
-	name      string
-	log       *slog.Logger
-	alarms    func() []api.Alarm
-	tending   sync.WaitGroup // what runs beside the loop
+	// bulk is set at a leaf's lane, and returns the rest of the leaf.
+	bulk    func() *Node
+	stopped chan struct{}
+	last    lastFigures
+	gate    gate
+	age     diskAge
+	name    string
+	log     *slog.Logger
+	alarms  func() []api.Alarm
+	tending sync.WaitGroup // what runs beside the loop
 }
 
 // Start recovers the node from its data folder, and sets it going.

@@ -27,6 +27,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/backup"
 	"github.com/tidewater-freight/tideline/internal/storage/blob"
 	"github.com/tidewater-freight/tideline/internal/storage/extract"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
@@ -67,6 +68,7 @@ func Verify(ctx context.Context, dataDir string, progress func(store.Finding)) (
 	progress(store.Finding{Part: "spares", Err: segment.InspectShelf(disk)})
 	progress(store.Finding{Part: lapsed.Dir, Err: lapsed.Inspect(disk)})
 	progress(store.Finding{Part: blob.Dir, Err: blob.Inspect(ctx, disk)})
+	progress(store.Finding{Part: "records", Err: record.Inspect(disk)})
 	progress(store.Finding{Part: "permit", Err: home.Inspect(disk)})
 	progress(store.Finding{Part: "extract", Err: errors.Join(extract.Inspect(ctx, disk), proxy.Inspect(disk))})
 	progress(store.Finding{Part: "fleet", Err: fleet.Inspect(disk)})

@@ -24,7 +24,7 @@ func (n *Node) ForwardToDepot(ctx context.Context, edits []api.Edit, idempotency
 
 func (n *Node) forward(ctx context.Context, q proxy.Request, wait time.Duration) (r api.Receipt, shown bool, err error) {
 	var refusal error
-	q.Guard = store.GuardOf(ctx)
+	q.Guard, q.Author = store.GuardOf(ctx), n.authorOf(ctx)
 	r, err = await(ctx, n, func(done func(api.Receipt, error)) {
 		n.replica.Forward(q, wait, func(r api.Receipt, err error) {
 			refusal = err

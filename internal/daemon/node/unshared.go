@@ -34,7 +34,7 @@ func (n *Node) ConfirmHandover(ctx context.Context, wait time.Duration) (bool, e
 	listCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	// The changes go last, since the word of where the lists are is one, and so is the listing of a write that was given up.
-	if n.replica.Store().Repairs.Unlisted() > 0 || !n.lists.ConfirmCopies(listCtx) || !n.confirmFiles(ctx, deadline) {
+	if n.replica.Store().Repairs.Unlisted() > 0 || !n.lists.ConfirmCopies(listCtx) || !n.sealRecords(ctx, deadline) || !n.confirmFiles(ctx, deadline) {
 		return false, ctx.Err()
 	}
 	count, err := n.countCopies(ctx, n.andAllHeld(copies.Needs{}), 2, time.Until(deadline))

@@ -34,6 +34,8 @@ type Query struct {
 	Since  int64 // in Unix milliseconds
 	// Only, if set, asks for one place. The answer then has every change that wrote there, where a page has only the last.
 	Only segment.Place
+	// IfNamed asks no other depot about a list of which the catalog names no segment.
+	IfNamed bool
 }
 
 // Page is values in the order of their places. At one place, the latest is first.

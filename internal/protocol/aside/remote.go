@@ -47,7 +47,9 @@ func (a *Aside) Page(l List, q Query, done func(Page, error)) {
 	}
 	a.promptly(func(ctx context.Context) error {
 		err := a.catalog.refreshAll(ctx)
-		parts = a.parts(l)
+		parts = slices.DeleteFunc(a.parts(l), func(part List) bool {
+			return q.IfNamed && part.Owner != a.name && len(a.catalog.cached(part).segments) == 0
+		})
 		return err
 	}, next)
 }

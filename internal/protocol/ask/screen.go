@@ -1,6 +1,10 @@
 package ask
 
-import "github.com/tidewater-freight/tideline/internal/base/host"
+import (
+	"slices"
+
+	"github.com/tidewater-freight/tideline/internal/base/host"
+)
 
 // Screen stands on the link to a node that is trusted with only some things. Its functions are called on the loop.
 type Screen struct {
@@ -8,8 +12,8 @@ type Screen struct {
 	Request func(request []byte, isTheirs bool) []byte
 	// Answer returns one of that node's as it may be passed on.
 	Answer func([]byte) []byte
-	// Opaque, unless zero, is the first byte of the requests whose answers pass as they are.
-	Opaque byte
+	// Opaque has the first bytes of the requests whose answers pass as they are.
+	Opaque []byte
 }
 
 // SetScreen puts one on a neighbour's link.
@@ -33,7 +37,7 @@ func (a *Ask) takeScreenedAnswer(link host.Link, id uint64, answer []byte) {
 	if c := a.passed[id].call; c != nil {
 		about = subjectOf(c.request)
 	}
-	if s := a.screens[link]; len(answer) > 0 && (s.Opaque == 0 || byte(about) != s.Opaque) {
+	if s := a.screens[link]; len(answer) > 0 && !slices.Contains(s.Opaque, byte(about)) {
 		answer = s.Answer(answer)
 	}
 	a.takeAnswer(link, id, answer)

@@ -3,6 +3,7 @@ package keep
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -192,5 +193,23 @@ func (k *Keep) call(p *peer, q request, wait time.Duration, done func(answer str
 			}
 			done(string(answer), err)
 		})
+	}
+}
+
+// Keepers lists the depots that may have blobs for good, with those that should first.
+func (k *Keep) Keepers() []string {
+	return slices.Concat(k.swarm.orderFor(k.cfg.Name), k.swarm.others)
+}
+
+// Leads returns a test for the sites whose first keeper this node is, once those that have been given up are passed over. It is for one job.
+func (k *Keep) Leads() func(origin string) bool {
+	s, away := k.swarm.withoutMemory(), maps.Clone(k.swarm.away)
+	return func(origin string) bool {
+		order := s.orderFor(origin)
+		first := slices.IndexFunc(order, func(name string) bool {
+			since, isAway := away[name]
+			return !isAway || !since.IsZero()
+		})
+		return first >= 0 && order[first] == s.self
 	}
 }

@@ -159,6 +159,19 @@ func (k *Keep) IsCopied(name string) bool {
 	return !k.cfg.Folder.Get(id).Has(blob.Kept | blob.Mirror)
 }
 
+// IsShared is [Keep.IsCopied] for as many keepers as there should be.
+func (k *Keep) IsShared(name string) bool {
+	if e := k.entries[blob.IDOf(name)]; e != nil && e.keeps {
+		return e.safeAt > 0
+	}
+	return k.IsCopied(name)
+}
+
+// Lost names the blobs that [Stats.Lost] counts.
+func (k *Keep) Lost() []string {
+	return k.Stats().lost
+}
+
 // Confirm starts an audit, unless its last is unfinished, since that may take longer than a caller waits.
 // Its result reports whether enough keepers have since had every blob that this node holds now.
 func (k *Keep) Confirm() (isDone func() bool) {
@@ -211,6 +224,7 @@ type Stats struct {
 	Fetching      int
 	// Examples names one that is short, and one that is lost.
 	ShortExample, LostExample string
+	lost                      []string
 
 	// These count from the start.
 	Fetched, Erased, Damaged int
@@ -269,6 +283,6 @@ func (k *Keep) countIn(s *Stats, e *entry, why purpose, now time.Time) {
 
 func (s *Stats) noteAwaited(e *entry) {
 	if s.Awaited++; e.isLost {
-		s.Lost, s.LostExample = s.Lost+1, e.Name
+		s.Lost, s.LostExample, s.lost = s.Lost+1, e.Name, append(s.lost, e.Name)
 	}
 }

@@ -48,7 +48,7 @@ func (l listing) Find(ctx context.Context, names []string, visit func(blob.Blob)
 		return nil
 	}
 	if names == nil {
-		return Each(ctx, l.View, found)
+		return Each(ctx, l.View, "", found)
 	}
 	for i := 0; i < len(names) && err == nil; i++ {
 		err = each(ctx, l.View, names[i], names[i]+"\x00", found)

@@ -56,9 +56,12 @@ type Content interface {
 type Upload struct {
 	blob.Blob
 	Time time.Time
+	// Words are what else its description says.
+	Words []string
 }
 
-func nameOf(key string, number uint64) string {
+// NameOf takes a random number that is not zero.
+func NameOf(key string, number uint64) string {
 	return key + view.FileSeparator + view.FormatVersion(number)
 }
 
@@ -73,13 +76,15 @@ type description struct {
 	File string `json:"file"`
 }
 
-func (u Upload) encode() []byte {
-	doc, _ := json.Marshal(description{fmt.Sprintf("%x %d %d %s", u.SHA256, u.Size, u.Time.UnixMilli(), u.Origin)}) // a string always encodes
+// Encode gives its description.
+func (u Upload) Encode() []byte {
+	text := fmt.Sprintf("%x %d %d %s", u.SHA256, u.Size, u.Time.UnixMilli(), u.Origin)
+	doc, _ := json.Marshal(description{strings.Join(append([]string{text}, u.Words...), " ")}) // a string always encodes
 	return doc
 }
 
-// decode reports false for one that no node would have written.
-func decode(d view.Description) (u Upload, ok bool) {
+// Decode reports false for one that no node would have written.
+func Decode(d view.Description) (u Upload, ok bool) {
 	var doc description
 	_ = json.Unmarshal(d.Doc, &doc)    // it then has too few fields
 	fields := strings.Fields(doc.File) // a later release may add some
@@ -89,18 +94,18 @@ func decode(d view.Description) (u Upload, ok bool) {
 	sum, badSum := hex.DecodeString(fields[0])
 	size, badSize := strconv.ParseUint(fields[1], 10, 32)
 	ms, badTime := strconv.ParseInt(fields[2], 10, 48)
-	u = Upload{blob.Blob{Name: d.Name, Origin: strings.Clone(fields[3]), Size: int64(size), Born: d.Born}, time.UnixMilli(ms).UTC()}
+	u = Upload{blob.Blob{Name: d.Name, Origin: strings.Clone(fields[3]), Size: int64(size), Born: d.Born}, time.UnixMilli(ms).UTC(), fields[4:]}
 	return u, cmp.Or(badSum, badSize, badTime) == nil && len(sum) == copy(u.SHA256[:], sum) && len(sum) == len(u.SHA256) && size <= blob.MaxBytes
 }
 
-// Each visits, in order, the uploads that a view describes.
-func Each(ctx context.Context, v *view.View, visit func(Upload) error) error {
-	return each(ctx, v, "", "\xff", visit)
+// Each visits, in order, the uploads that a view describes under a prefix. With none, the segments of history come last.
+func Each(ctx context.Context, v *view.View, prefix string, visit func(Upload) error) error {
+	return each(ctx, v, prefix, prefix+"\xff", visit)
 }
 
 func each(ctx context.Context, v *view.View, from, end string, visit func(Upload) error) error {
 	for d, err := range v.Descriptions(ctx, from, end) {
-		if u, ok := decode(d); ok && err == nil {
+		if u, ok := Decode(d); ok && err == nil {
 			err = visit(u)
 		}
 		if err != nil {
@@ -180,8 +185,8 @@ func (b *Book) List(ctx context.Context, q api.Query) (page api.FilePage, err er
 		from = max(from, q.After+"\x01")
 	}
 	page.View, err = b.read(q.Prefix, true, func(v *view.View) error {
-		for d, err := range v.Descriptions(ctx, from, q.Prefix+"\xff") {
-			u, ok := decode(d)
+		for d, err := range v.Descriptions(ctx, from, q.Prefix+view.SegmentMark) {
+			u, ok := Decode(d)
 			switch n, key := len(keys), view.FileKey(d.Name); {
 			case err != nil:
 				return err

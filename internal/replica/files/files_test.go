@@ -2,6 +2,7 @@ package files
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -12,13 +13,13 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-var sample = Upload{blob.Blob{Name: nameOf("visit/7", 0xabc), Origin: "ada", Size: 4812345, SHA256: [32]byte{0x9f, 0x2c}}, time.UnixMilli(1800000000123).UTC()}
+var sample = Upload{blob.Blob{Name: NameOf("visit/7", 0xabc), Origin: "ada", Size: 4812345, SHA256: [32]byte{0x9f, 0x2c}}, time.UnixMilli(1800000000123).UTC(), []string{}}
 
 func FuzzDescription(f *testing.F) {
-	f.Add(sample.encode())
+	f.Add(sample.Encode())
 	f.Fuzz(func(t *testing.T, doc []byte) {
-		u, ok := decode(view.Description{Doc: doc})
-		if again, isSound := decode(view.Description{Doc: u.encode()}); ok && (!isSound || again != u) {
+		u, ok := Decode(view.Description{Doc: doc})
+		if again, isSound := Decode(view.Description{Doc: u.Encode()}); ok && (!isSound || !reflect.DeepEqual(again, u)) {
 			t.Fatalf("%+v came back as %+v", u, again)
 		}
 	})

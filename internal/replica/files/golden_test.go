@@ -9,6 +9,6 @@ import (
 
 func TestGoldenDescription(t *testing.T) {
 	var file golden.File
-	file.AddLine("%q %s", view.FilePrefix+sample.Name, sample.encode())
+	file.AddLine("%q %s", view.FilePrefix+sample.Name, sample.Encode())
 	file.Check(t, "description")
 }

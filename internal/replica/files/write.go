@@ -38,7 +38,7 @@ func (b *Book) Put(ctx context.Context, in Incoming, number uint64) (r api.FileR
 	if r.View, err = b.admit(ctx, in); err != nil {
 		return r, "", unwritten(err)
 	}
-	u := Upload{Blob: blob.Blob{Name: nameOf(in.Key, number), Origin: b.Node}}
+	u := Upload{Blob: blob.Blob{Name: NameOf(in.Key, number), Origin: b.Node}}
 	defer b.Added(u.Name)
 	if err := b.store(&u, in); err != nil {
 		return r, "", errors.Join(unwritten(front.Problem(err)), b.Folder.Remove(blob.IDOf(u.Name), blob.All))
@@ -46,14 +46,14 @@ func (b *Book) Put(ctx context.Context, in Incoming, number uint64) (r api.FileR
 	u.Time, r.SHA256, r.Size = b.TimeOfDay(), hex.EncodeToString(u.SHA256[:]), u.Size
 	errand := store.Errand{IdempotencyKey: in.IdempotencyKey, Verb: "upload", ID: in.Key + view.FileSeparator + r.SHA256}
 	receipt, err := b.change(ctx, in.Key, "", func(seen []string) (store.Receipt, error) {
-		made, err := b.Store.Describe(ctx, errand, number, seen, u.Name, u.encode())
+		made, err := b.Store.Describe(ctx, errand, number, seen, u.Name, u.Encode())
 		if err == nil && in.IdempotencyKey != "" {
 			number = made.Version
 		}
 		return made, err
 	})
 	r.Upload, r.Change, r.View = view.FormatVersion(number), receipt.Change, receipt.View
-	return r, nameOf(in.Key, number), err
+	return r, NameOf(in.Key, number), err
 }
 
 // unwritten marks a failure that came before the description was written. One that comes later leaves the upload in doubt.

@@ -15,12 +15,13 @@ import (
 // edit is one that a client asks of a zone, by HTTP or by Redis.
 type edit struct {
 	*store.Step
-	condition api.Edit // has only IfMatch, IfAbsent and Min
-	parsed    crdt.Edit
-	ttl       int64 // as [api.TTL.Millis]
-	mayRemove bool
-	halts     *bool // if not nil, is set with [errUntidy]
-	beat      int64 // a deadline for which an earlier attempt was in time. A slow write is drafted again, and is no later for that
+	condition  api.Edit // has only IfMatch, IfAbsent and Min
+	parsed     crdt.Edit
+	ttl        int64 // as [api.TTL.Millis]
+	mayRemove  bool
+	recordedAs api.Op // empty if it is only a part of the edit before it
+	halts      *bool  // if not nil, is set with [errUntidy]
+	beat       int64  // a deadline for which an earlier attempt was in time. A slow write is drafted again, and is no later for that
 
 	// The rest are about the last attempt. The documents are let go of as soon as the copy is made, since a batch may edit a large one a thousand times.
 	grantKey          string
@@ -63,7 +64,7 @@ func (e *edit) acts(z *zone.Record) []store.Act {
 			e.left = grantIn(after)
 			return after.Version()
 		}},
-		{Key: e.Key, Make: e.copy, Consults: true, Unlimited: true, IsRuled: func() bool { return !e.skipped }},
+		{Key: e.Key, Make: e.copy, Consults: true, Unlimited: true, IsRuled: func() bool { return !e.skipped }, Op: e.recordedAs},
 	}
 }
 
@@ -219,7 +220,7 @@ func editsOf(steps []store.Step, conditions []api.Edit) (edits []*edit, err erro
 		return nil, api.Errorf(api.CodeTooLarge, "a batch has at most %d edits", api.MaxBatchEdits)
 	}
 	for i := range steps {
-		e := &edit{Step: &steps[i]}
+		e := &edit{Step: &steps[i], recordedAs: steps[i].Op}
 		if conditions != nil {
 			e.condition = conditions[i]
 		}

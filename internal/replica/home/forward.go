@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/protocol/ask"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
@@ -49,7 +51,7 @@ func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
 	switch {
 	case q.kind == askWrite && len(q.edits) > 0 && api.ZoneOf(q.edits[0].Key) != "":
 		var r api.Receipt
-		r, err = h.Write(ctx, q.edits, q.subject)
+		r, err = h.Write(record.By(ctx, cmp.Or(q.author, &record.Author{IsForwarded: true})), q.edits, q.subject)
 		a.Change, a.Version, a.Term = r.Change, r.Version, h.lastRecord(api.ZoneOf(q.edits[0].Key)).Term
 		h.carry(&a, q) // after a refusal too, so that its client can read why
 	case q.kind == askRead:
@@ -63,7 +65,7 @@ func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
 	case q.kind == askChanges:
 		err = h.answerRoll(ctx, q, &a)
 	default:
-		err = api.Errorf(api.CodeBadRequest, "%s does not understand the request", h.Name)
+		err = api.Errorf(api.CodeBadRequest, "%s"+notUnderstood, h.Name)
 	}
 	if other, ok := errors.AsType[*Elsewhere](err); ok {
 		a.Home = other.Home
@@ -77,6 +79,9 @@ func (h *Homes) serve(ctx context.Context, q request) (a Answer) {
 	a.Problem = problemOf(err)
 	return a
 }
+
+// notUnderstood is also what a home on release 0.4.0 says of a write with an author.
+const notUnderstood = " does not understand the request"
 
 // pointer is a write that this node has pointed to another home.
 type pointer struct {
@@ -120,7 +125,7 @@ func (h *Homes) ForwardWrite(to *Elsewhere, edits []api.Edit, idempotencyKey str
 	if idempotencyKey == "" { // it may arrive twice
 		idempotencyKey = fmt.Sprintf("\xff%x%x", h.host.Rand().Uint64(), h.host.Rand().Uint32())
 	}
-	h.forward(to, request{kind: askWrite, subject: idempotencyKey, edits: edits}, wait, done)
+	h.forward(to, request{kind: askWrite, subject: idempotencyKey, edits: edits, author: to.Author}, wait, done)
 }
 
 // ForwardRead does the same for [Homes.Read].
@@ -213,6 +218,9 @@ func (h *Homes) take(c *call, from string, a Answer) {
 		} else {
 			h.after(askAgainAfter, func() { h.sendAgain(c, a.Home) })
 		}
+	case c.author != nil && code == api.CodeBadRequest && strings.HasSuffix(a.Problem.Detail, notUnderstood):
+		c.author = nil
+		h.sendAgain(c, from)
 	case knowsNoFloors(a.Problem) && from != c.recorded && c.hops == 0: // it is a leaf's upstream, which was only to point the way
 		c.hops++
 		h.sendAgain(c, c.recorded)

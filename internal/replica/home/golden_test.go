@@ -9,13 +9,14 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
 	"github.com/tidewater-freight/tideline/lab/golden"
 )
 
 var sample = request{askWrite, "once", epoch.ID{Number: 7, Hash: epoch.Hash{1}}, clock.Dot{Writer: 9, Seq: 41}, []api.Edit{
 	{Op: api.Put, Key: "@home/oslo/crane", Doc: []byte(`{"ship": "<Ada>"}`), IfAbsent: true, TTL: "30s"},
-}}
+}, nil}
 
 func TestGoldenZones(t *testing.T) {
 	z := zone.Record{Name: "oslo", Term: zone.Term("").Next(1_800_000_000, 5), Step: 2, Home: "bergen", Permit: 77, Moving: true, Epoch: 7, After: clock.Vector{9: 41}}
@@ -35,6 +36,9 @@ func FuzzMessages(f *testing.F) {
 	var own tail
 	own.add(crdt.Span{Writer: 9, From: 41, To: 43})
 	f.Add(sample.encode())
+	signed := sample
+	signed.author = &record.Author{Site: "ada", Actor: "mate"}
+	f.Add(signed.encode())
 	packed, _ := own.pack(sample.held)
 	f.Add(packed)
 	f.Fuzz(func(t *testing.T, b []byte) {

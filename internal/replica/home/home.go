@@ -46,6 +46,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/replica/catchup"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
 	"github.com/tidewater-freight/tideline/internal/replica/watch"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/segment"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
@@ -248,6 +249,8 @@ type Elsewhere struct {
 	Zone, Home string
 	// Guard may be set by whoever forwards the request. It is asked before each further sending.
 	Guard store.Guard
+	// Author may be set likewise, for the write's record.
+	Author *record.Author
 }
 
 func (e *Elsewhere) Error() string { return e.Unwrap().Error() }

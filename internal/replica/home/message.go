@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/zone"
 )
 
@@ -18,6 +19,8 @@ const (
 	askPermit  // of the depot to which a zone is to move
 	askChanges // that the depot holds of some other's
 	askAway    // the members that are out of touch with it
+	// askSigned is only on the wire. It is askWrite with an author before its subject.
+	askSigned
 )
 
 type request struct {
@@ -26,12 +29,16 @@ type request struct {
 	// That last request has one edit, whose key names the zone.
 	subject string
 	// on and held are the asker's epoch, and the last that it has of the home's changes: see carry.go.
-	on    epoch.ID
-	held  clock.Dot
-	edits []api.Edit
+	on     epoch.ID
+	held   clock.Dot
+	edits  []api.Edit
+	author *record.Author // may be nil
 }
 
 func (q request) encode() []byte {
+	if q.author != nil {
+		q.kind, q.subject = askSigned, string(q.author.Append(nil))+q.subject
+	}
 	return AppendEdits(q.held.Append(q.on.Append(wire.AppendString([]byte{q.kind}, q.subject))), q.edits)
 }
 
@@ -49,7 +56,13 @@ func AppendEdits(b []byte, edits []api.Edit) []byte {
 func decodeRequest(b []byte) (q request, err error) {
 	r := wire.NewReader(string(b))
 	q.kind, q.subject, q.on, q.held = r.Byte(), r.Text(), epoch.ReadID(r), clock.ReadDot(r)
-	q.edits = ReadEdits(r)
+	if q.edits = ReadEdits(r); q.kind == askSigned {
+		subject := wire.NewReader(q.subject)
+		q.kind, q.author = askWrite, record.ReadAuthor(subject)
+		if q.subject = subject.Rest(); subject.Err() != nil {
+			r.Fail()
+		}
+	}
 	return q, r.Done()
 }
 

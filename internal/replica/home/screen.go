@@ -13,11 +13,15 @@ import (
 // changes must not cross: those of a depot have other keys, and those of the leaf would pass no guard.
 
 // ScreenRequest returns a request as it may cross, or nil if it is about keys that the leaf's share does not allow.
-func ScreenRequest(keys share.Share, encoded []byte) []byte {
+// IsLeafs says that it sent the request.
+func ScreenRequest(encoded []byte, leaf string, isLeafs bool, keys share.Share) []byte {
 	q, err := decodeRequest(encoded)
 	isOutside := func(e api.Edit) bool { return keys.CheckWrite(e.Key) != nil }
 	if err != nil || slices.ContainsFunc(q.edits, isOutside) || q.kind == askRead && keys.CheckRead(q.subject) != nil || q.kind > askAway {
 		return nil
+	}
+	if isLeafs && q.author != nil {
+		q.author.Site = leaf
 	}
 	q.on = epoch.ID{} // so that its answer carries nothing
 	return q.encode()

@@ -47,6 +47,7 @@ func (h *Homes) transactInZones(transactions []*store.Transaction) []api.View {
 			continue
 		}
 		script := h.scriptOf(h.lastRecord(name), edits)
+		script.Author = &t.Author
 		holding := script.Acts[0].See
 		script.Acts[0].See = func(record []byte) error {
 			if halted {
@@ -61,7 +62,7 @@ func (h *Homes) transactInZones(transactions []*store.Transaction) []api.View {
 		}
 		scripts, finish = append(scripts, script), append(finish, func(r store.Receipt, err error) {
 			if errors.Is(err, errUntidy) || errors.Is(err, errOtherTerm) {
-				r, err = h.grant(store.Guarded(context.Background(), t.Guard), name, edits, store.Script{})
+				r, err = h.grant(store.Guarded(context.Background(), t.Guard), name, edits, store.Script{Author: &t.Author})
 			}
 			h.note(edits, err)
 			views[i], t.Err = h.Front.Describe(r.Epoch), front.Problem(err)

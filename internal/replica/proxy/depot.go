@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/replica/front"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -60,6 +62,9 @@ func (d Depot) write(ctx context.Context, q Request) (api.Receipt, error) {
 	if err := d.noteKeys(q); err != nil {
 		return api.Receipt{}, front.Problem(err)
 	}
+	by := cmp.Or(q.Author, new(record.Author))
+	by.Site, by.IsForwarded = q.leaf, true
+	ctx = record.By(ctx, by)
 	switch q.Verb {
 	case Write:
 		return d.Front.Write(ctx, q.Edits, key)

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/share"
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/replica/home"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -29,6 +30,8 @@ const (
 
 	// marked is added to a verb that a [mark] follows.
 	marked Verb = 0x80
+	// signed is added to one that an author follows, after any mark.
+	signed Verb = 0x40
 )
 
 // Request is a client's write: some edits, or the id of a quarantine entry.
@@ -37,6 +40,8 @@ type Request struct {
 	Edits          []api.Edit
 	ID             string
 	IdempotencyKey string
+	// Author may be nil. Its site is always taken to be the leaf.
+	Author *record.Author
 	// leaf is filled in by the upstream, from the certificate.
 	leaf string
 	// Guard, if not nil, is checked after any wait at the leaf. It is not sent.
@@ -72,6 +77,10 @@ func (q *Request) encode() []byte {
 	if q.firstTo != 0 {
 		b = wire.AppendUvarint([]byte{byte(q.Verb | marked)}, uint64(q.firstTo))
 	}
+	if q.Author != nil {
+		b[0] |= byte(signed)
+		b = q.Author.Append(b)
+	}
 	edits := slices.Clone(q.Edits)
 	for i := range edits {
 		if edits[i].CheckOnly {
@@ -86,6 +95,9 @@ func decode(encoded []byte) (Request, error) {
 	q := Request{Verb: Verb(r.Byte())}
 	if q.Verb&marked != 0 {
 		q.Verb, q.firstTo = q.Verb&^marked, mark(r.Uvarint())
+	}
+	if q.Verb&signed != 0 {
+		q.Verb, q.Author = q.Verb&^signed, record.ReadAuthor(r)
 	}
 	q.leaf, q.IdempotencyKey, q.ID, q.Edits = r.Text(), r.Text(), r.Text(), home.ReadEdits(r)
 	for i, e := range q.Edits {

@@ -104,12 +104,12 @@ func (f *Forwarder) begin(q Request, wait time.Duration, done func(api.Receipt, 
 	if q.IdempotencyKey == "" { // it may arrive twice
 		c.IdempotencyKey = fmt.Sprintf("\xff%x%x", f.host.Rand().Uint64(), f.host.Rand().Uint32())
 	}
-	encoded := c.encode()
-	if len(encoded) > maxBytes {
+	if len(c.encode()) > maxBytes {
 		c.fail(api.Errorf(api.CodeTooLarge, "a partial leaf forwards no conditional write of over %d bytes; split it, or send it to a depot", maxBytes))
 		return
 	} else if q.IdempotencyKey != "" {
-		c.errand = &store.Errand{IdempotencyKey: q.IdempotencyKey, Verb: "forward", ID: string(encoded)}
+		q.Author = nil // a repeat may have another
+		c.errand = &store.Errand{IdempotencyKey: q.IdempotencyKey, Verb: "forward", ID: string(q.encode())}
 	}
 	if up := f.cfg.Upstream(); up != nil && up.HasFed {
 		c.toldOn = up.Link

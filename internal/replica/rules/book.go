@@ -13,7 +13,9 @@ package rules
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -42,19 +44,25 @@ func (b Book) Put(ctx context.Context, name string, spec api.RuleSpec) error {
 		return err
 	}
 	return b.Front.ChangeSettings(ctx, Settings, func(settings map[string]string) (map[string]*string, error) {
-		old, replaces := settings[name]
+		old, replaces := rulesAmong(settings)[name]
 		switch {
 		case replaces && rule.Says(old, spec):
 			return nil, nil
 		case !replaces && len(settings) >= api.MaxRules:
 			return nil, api.Errorf(api.CodeConflict, "a swarm has at most %d rules", api.MaxRules)
 		}
-		return map[string]*string{name: new(rule.Setting{RuleSpec: spec, ID: b.newID()}.Text())}, nil
+		return map[string]*string{name: new(rule.Setting{RuleSpec: spec, ID: b.NewID()}.Text())}, nil
 	})
 }
 
-// newID comes from the node's last change. Settings are changed one at a time, so no two have the same.
-func (b Book) newID() string {
+// rulesAmong takes the histories out of the settings.
+func rulesAmong(settings map[string]string) map[string]string {
+	maps.DeleteFunc(settings, func(name, _ string) bool { return strings.HasPrefix(name, rule.HistoryPrefix) })
+	return settings
+}
+
+// NewID comes from the node's last change. Settings are changed one at a time, so no two have the same.
+func (b Book) NewID() string {
 	last := clock.Dot{Writer: b.Store.Writer()}
 	last.Seq = b.Store.Seq(last.Writer)
 	return fmt.Sprintf("%016x", xxh3.Hash(last.Append(nil)))
@@ -63,7 +71,7 @@ func (b Book) newID() string {
 // Delete drops a rule from the whole swarm.
 func (b Book) Delete(ctx context.Context, name string) error {
 	return b.Front.ChangeSettings(ctx, Settings, func(settings map[string]string) (map[string]*string, error) {
-		if _, ok := settings[name]; !ok {
+		if _, ok := rulesAmong(settings)[name]; !ok {
 			return nil, ErrNoSuch(name)
 		}
 		return map[string]*string{name: nil}, nil
@@ -111,7 +119,7 @@ func waitingFor(ctx context.Context, v *view.View, rules []*rule.Rule) ([][]stri
 	if err != nil {
 		return nil, err
 	}
-	sites, err := sitesOf(ctx, v, members)
+	sites, err := SitesOf(ctx, v, members)
 	if err != nil {
 		return nil, err
 	}
@@ -133,8 +141,8 @@ func waitingFor(ctx context.Context, v *view.View, rules []*rule.Rule) ([][]stri
 	return waiting, nil
 }
 
-// sitesOf names every depot and leaf that has not been removed, in order.
-func sitesOf(ctx context.Context, v *view.View, members roster.Roster) ([]string, error) {
+// SitesOf names every depot and leaf that has not been removed, in order.
+func SitesOf(ctx context.Context, v *view.View, members roster.Roster) ([]string, error) {
 	var sites []string
 	leaves, err := roster.ReadLeaves(ctx, v)
 	for _, l := range leaves {

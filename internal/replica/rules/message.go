@@ -19,7 +19,7 @@ func (s statement) encode() []byte {
 
 func decode(encoded []byte) (statement, error) {
 	r := wire.NewReader(string(encoded))
-	s := statement{site: r.Text(), earlier: mark(r.Text()), ids: r.Texts()}
+	s := statement{site: r.Text(), earlier: Mark(r.Text()), ids: r.Texts()}
 	_, _, err := s.earlier.parse()
 	if !api.IsDepotName(s.site) {
 		r.Fail()

@@ -18,21 +18,22 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
-// reportPrefix and a site's name are the key of its report. That has a [mark] under the id of each rule that it enforces.
+// reportPrefix and a site's name are the key of its report. That has a [Mark] under the id of each rule that it enforces.
 const reportPrefix = crdt.SystemPrefix + "enforcing/"
 
-// mark names a site's writes from before a rule: an epoch's number, and then its last changes beyond that, all separated by commas.
-type mark string
+// Mark names a site's writes from before a rule: an epoch's number, and then its last changes beyond that, all separated by commas.
+type Mark string
 
-func markOf(w store.Watershed) mark {
+// MarkOf names those from before a watershed.
+func MarkOf(w store.Watershed) Mark {
 	text := strconv.FormatUint(w.Epoch, 10)
 	for _, last := range w.Last {
 		text += "," + last.String()
 	}
-	return mark(text)
+	return Mark(text)
 }
 
-func (m mark) parse() (epoch uint64, last []clock.Dot, err error) {
+func (m Mark) parse() (epoch uint64, last []clock.Dot, err error) {
 	number, changes, hasChanges := strings.Cut(string(m), ",")
 	if epoch, err = strconv.ParseUint(number, 10, 64); err == nil && hasChanges {
 		last, err = front.ParseChange(changes)
@@ -40,8 +41,8 @@ func (m mark) parse() (epoch uint64, last []clock.Dot, err error) {
 	return epoch, last, err
 }
 
-// isHeld reports whether a view has all of those writes.
-func (m mark) isHeld(v *view.View) bool {
+// IsHeld reports whether a view has all of those writes.
+func (m Mark) IsHeld(v *view.View) bool {
 	epoch, last, err := m.parse()
 	return err == nil && epoch <= v.Epoch().Number && !slices.ContainsFunc(last, func(d clock.Dot) bool { return !v.Covers(d) })
 }
@@ -57,7 +58,7 @@ func readKept(ctx context.Context, v *view.View) (map[string][]string, error) {
 		for _, doc := range page.Docs {
 			site := doc.Key[len(reportPrefix):]
 			for id, earlier := range gjson.ParseBytes(doc.Doc).ForEach {
-				if mark(earlier.Str).isHeld(v) {
+				if Mark(earlier.Str).IsHeld(v) {
 					kept[site] = append(kept[site], id.Str)
 				}
 			}
@@ -73,7 +74,7 @@ func readKept(ctx context.Context, v *view.View) (map[string][]string, error) {
 type statement struct {
 	site    string
 	ids     []string
-	earlier mark
+	earlier Mark
 }
 
 // record adds to a site's report whatever that lacks, which is usually nothing. It takes only the ids
@@ -92,7 +93,7 @@ func (b Book) record(s statement) (isWhole bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	reported, patch := gjson.ParseBytes(doc.Doc).Map(), map[string]*mark{}
+	reported, patch := gjson.ParseBytes(doc.Doc).Map(), map[string]*Mark{}
 	isWhole = true
 	for _, id := range s.ids {
 		old, isReported := reported[id]
@@ -102,7 +103,7 @@ func (b Book) record(s statement) (isWhole bool, err error) {
 			isWhole = false
 		case !isReported:
 			patch[id] = &s.earlier
-		case !mark(old.Str).isHeld(v) && s.earlier.isHeld(v): // the site has lost some of those writes, so they would be awaited for ever
+		case !Mark(old.Str).IsHeld(v) && s.earlier.IsHeld(v): // the site has lost some of those writes, so they would be awaited for ever
 			patch[id] = &s.earlier
 		}
 	}

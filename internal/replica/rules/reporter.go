@@ -106,7 +106,7 @@ func (r *Reporter) state(on grounds) (statement, error) {
 		w.IDs = slices.DeleteFunc(w.IDs, func(id string) bool { return !slices.Contains(urgent.IDs, id) })
 		w.Epoch, w.Last = max(w.Epoch, urgent.Epoch), append(w.Last, urgent.Last...)
 	}
-	return statement{r.Name, w.IDs, markOf(w)}, err
+	return statement{r.Name, w.IDs, MarkOf(w)}, err
 }
 
 // tell gives a leaf's statement to its upstream, once on each link.

@@ -99,7 +99,7 @@ func (s *Server) sourceOf(r *http.Request, key string) budget.Source {
 // itself: only checkCaller allows an origin.
 func preflight(w http.ResponseWriter, methods string) error {
 	w.Header().Set("Access-Control-Allow-Methods", methods)
-	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID, Range, Tideline-After")
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID, Range, Tideline-Actor, Tideline-After")
 	beginAnswer(w)
 	w.WriteHeader(http.StatusNoContent)
 	return nil

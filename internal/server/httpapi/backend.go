@@ -28,6 +28,7 @@ type Backend interface {
 	Homes
 	Rules
 	Files
+	Histories
 
 	// HasKeysFrom reports whether the node still has the disk that would know of a write from so long ago.
 	HasKeysFrom(ago time.Duration) bool

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/token"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 )
 
 // exchange is one request's writer, with the memory that is kept for it until its handler has returned.
@@ -15,6 +16,7 @@ type exchange struct {
 	request *http.Request
 	need    token.Role // of its route
 	answer  budget.Share
+	author  record.Author
 	// awaitsUntil ends its wait for Tideline-After, once that has begun.
 	awaitsUntil time.Time
 	// beganStale says that a leaf's view was too old when the request began to read. An update may have come since, too late for it.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/token"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -77,6 +78,12 @@ func (s *Server) table() []route {
 	add("GET", filesPath+"/{key}?upload&wait", token.Read, s.getFile)
 	add("POST", filesPath+"/{key}?copies&wait", token.Write, s.putFile, api.HeaderIdempotencyKey)
 	add("DELETE", filesPath+"/{key}?upload&copies&wait", token.Write, s.deleteFile, api.HeaderIdempotencyKey)
+	add("GET", historiesPath, token.Read, s.histories)
+	add("GET", historiesPath+"/{name}", token.Read, s.declaredHistory)
+	add("PUT", historiesPath+"/{name}", token.Admin, s.putHistory)
+	add("DELETE", historiesPath+"/{name}", token.Admin, s.named(s.backend.DeleteHistory))
+	add("GET", historyPath+"/{key}?after&limit&wait", token.Read, s.history)
+	add("DELETE", historyPath+"/{key}?copies&wait", token.Admin, s.eraseHistory)
 	add("GET", "/v1/conflicts?prefix&after&limit", token.Read, s.list(s.backend.Conflicts))
 	add("GET", "/v1/quarantine?prefix&reason&node&after&limit", token.Read, s.quarantine)
 	add("GET", "/v1/quarantine/counts?prefix&reason&node", token.Read, s.countQuarantine)
@@ -269,7 +276,14 @@ func (s *Server) take(rt *route, w http.ResponseWriter, r *http.Request, arg str
 		}
 	}
 	if rt.changes() {
-		r = r.WithContext(store.Guarded(r.Context(), exchangeOf(w).authorizeAgain))
+		x := exchangeOf(w)
+		ctx := store.Guarded(r.Context(), x.authorizeAgain)
+		if x.author.Actor, err = actorOf(r.Header); err != nil {
+			return err
+		} else if x.author.Token = grant.Name; x.author != (record.Author{}) {
+			ctx = record.By(ctx, &x.author)
+		}
+		r = r.WithContext(ctx)
 	}
 	if rt.role != token.None && s.opts.Leaf != nil {
 		s.setAsOf(w, r, rt.scope(r, arg))

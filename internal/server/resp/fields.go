@@ -151,7 +151,7 @@ func (s *session) hincrbyfloat(args []string) error {
 		if err != nil {
 			return err
 		}
-		t := &store.Transaction{Steps: []store.Step{{Key: key, Op: api.Patch, Doc: body, Refills: true, See: func(doc []byte) (bool, error) {
+		t := &store.Transaction{Guard: s.guardOf(s.secret), Author: s.author(), Steps: []store.Step{{Key: key, Op: api.Patch, Doc: body, Refills: true, See: func(doc []byte) (bool, error) {
 			value, found := hashOf(doc).get(name)
 			if value != old || found != exists {
 				old, exists = value, found

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/server/budget"
 	"github.com/tidewater-freight/tideline/internal/server/token"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/store"
 )
 
@@ -172,7 +173,7 @@ func (s *session) submit(r *request) {
 		return
 	}
 	if r.writes() {
-		r.Guard = s.guardOf(s.secret)
+		r.Guard, r.Author = s.guardOf(s.secret), s.author()
 		s.writes = append(s.writes, r)
 		// Only a transaction can have a large reply, and they must not pile up.
 		if r.isExec {
@@ -199,6 +200,11 @@ func (s *session) sourceOf(requests ...*request) budget.Source {
 		}
 	}
 	return from
+}
+
+func (s *session) author() record.Author {
+	grant, _ := s.gate.Grant(s.secret) // the write's guard meets any error
+	return record.Author{Token: grant.Name}
 }
 
 // guardOf refuses a write whose token has been revoked while it waited.

@@ -33,6 +33,8 @@ const (
 // Grant is what the bearer of a secret may do.
 type Grant struct {
 	Role Role
+	// Name is the token's, if one was shown.
+	Name string
 	// Prefixes is nil if the grant is for all keys.
 	Prefixes []string
 	// writePrefixes, if not nil, take their place for a write.
@@ -99,7 +101,7 @@ func hashOf(secret string) string {
 // a swarm-wide one, and the node has not yet had any data to check it against.
 func (g *Gate) Grant(secret string) (Grant, error) {
 	if !strings.HasPrefix(secret, swarmMark) {
-		return Grant{Role: g.file.Role(secret)}, nil
+		return g.file.grant(secret), nil
 	}
 	known, err := g.current()
 	if err != nil {
@@ -110,7 +112,7 @@ func (g *Gate) Grant(secret string) (Grant, error) {
 		return Grant{}, nil
 	}
 	role, _ := ParseRole(t.Role) // None, if there is no such token
-	return Grant{Role: role, Prefixes: t.Prefixes, writePrefixes: t.WritePrefixes}, nil
+	return Grant{Role: role, Name: t.Name, Prefixes: t.Prefixes, writePrefixes: t.WritePrefixes}, nil
 }
 
 func (g *Gate) current() (*swarmTokens, error) {

@@ -9,6 +9,7 @@
 package token
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -48,7 +49,7 @@ func ParseRole(name string) (Role, error) {
 
 const header = "# tideline tokens v1"
 
-type roles map[[sha256.Size]byte]Role
+type roles map[[sha256.Size]byte]Grant
 
 // Set is the tokens of one file. It is safe for concurrent use. The nil Set
 // stands for an API without tokens, where everyone is an admin.
@@ -91,9 +92,11 @@ func (s *Set) Reload() error {
 }
 
 // Role returns what the bearer of a secret may do.
-func (s *Set) Role(secret string) Role {
+func (s *Set) Role(secret string) Role { return s.grant(secret).Role }
+
+func (s *Set) grant(secret string) Grant {
 	if s == nil {
-		return Admin
+		return Grant{Role: Admin}
 	}
 	return (*s.roles.Load())[sha256.Sum256([]byte(secret))]
 }
@@ -120,7 +123,8 @@ func parse(text string) (roles, error) {
 		if err != nil || len(sum) != sha256.Size {
 			return nil, fmt.Errorf("line %d: want a SHA-256 in hex after the role", i+1)
 		}
-		parsed[[sha256.Size]byte(sum)] = role
+		name := cmp.Or(strings.Join(fields[2:], " "), fields[1][:8]) // one with none goes by the start of its hash
+		parsed[[sha256.Size]byte(sum)] = Grant{Role: role, Name: strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], "")}
 	}
 	return parsed, nil
 }

@@ -60,8 +60,8 @@ func FuzzParse(f *testing.F) {
 	f.Add("# tideline tokens v2\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		parsed, _ := parse(text)
-		for _, role := range parsed {
-			if role == None || !strings.Contains(text, header) || !strings.Contains(text, role.String()) {
+		for _, grant := range parsed {
+			if role := grant.Role; role == None || !strings.Contains(text, header) || !strings.Contains(text, role.String()) {
 				t.Fatalf("%q grants %s", text, role)
 			}
 		}

@@ -10,13 +10,16 @@ import (
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/lab/codectest"
 	"github.com/tidewater-freight/tideline/lab/memfs"
 )
 
 func FuzzRecord(f *testing.F) {
-	seed := Record{true, []crdt.Span{{Writer: 7, From: 1, To: 3, Rows: "rows"}}, []receipt.Receipt{{Key: receipt.KeyOf("k")}}}
+	seed := Record{true, []crdt.Span{{Writer: 7, From: 1, To: 3, Rows: "rows"}}, []receipt.Receipt{{Key: receipt.KeyOf("k")}}, nil}
+	f.Add(seed.Encode())
+	seed.History = []record.Batch{{Writes: record.Writes{Writer: 7, First: 3, Last: 3}, Count: 1, Entries: "entries"}}
 	f.Add(seed.Encode())
 	packed, _ := codec.Pack(codectest.NewDepot(0, 1).Edit(0))
 	f.Add((&Record{Spans: []crdt.Span{{Outline: &crdt.Outline{Packed: string(packed)}}}}).Encode())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-freight/tideline/internal/base/clock"
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/codec"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/wal"
 )
 
@@ -21,7 +23,12 @@ type Record struct {
 	Own      bool
 	Spans    []crdt.Span
 	Receipts []receipt.Receipt
+	// History has the records of those writes that have any.
+	History []record.Batch
 }
+
+// historyMark starts a batch of those, in a span of no writer. No run starts so.
+const historyMark = "\x80"
 
 // Last is the last of its changes. It must have some.
 func (rec *Record) Last() clock.Dot { return rec.Spans[len(rec.Spans)-1].Last() }
@@ -35,9 +42,15 @@ func (rec *Record) Append(b []byte) []byte {
 	for _, span := range rec.Spans {
 		size += 24 + len(logged(span).Rows)
 	}
-	b = wire.AppendUvarint(wire.AppendBool(slices.Grow(b, size), rec.Own), uint64(len(rec.Spans)))
+	for i := range rec.History {
+		size += 64 + len(rec.History[i].Entries)
+	}
+	b = wire.AppendUvarint(wire.AppendBool(slices.Grow(b, size), rec.Own), uint64(len(rec.Spans)+len(rec.History)))
 	for _, span := range rec.Spans {
 		b = logged(span).Append(b)
+	}
+	for i := range rec.History {
+		b = crdt.Span{Rows: string(rec.History[i].Append([]byte(historyMark)))}.Append(b)
 	}
 	for _, r := range rec.Receipts {
 		b = r.Append(b)
@@ -47,10 +60,17 @@ func (rec *Record) Append(b []byte) []byte {
 
 func decodeRecord(text string) (Record, error) {
 	r := wire.NewReader(text)
-	rec := Record{Own: r.Bool(), Spans: make([]crdt.Span, r.Count(11))}
-	for i := range rec.Spans {
-		var err error
-		if rec.Spans[i], err = readLogged(r); err != nil {
+	rec := Record{Own: r.Bool(), Spans: make([]crdt.Span, 0, r.Count(11))}
+	for range cap(rec.Spans) {
+		span, err := crdt.ReadSpan(r), r.Err()
+		if batch, isHistory := strings.CutPrefix(span.Rows, historyMark); isHistory && span.Writer == 0 {
+			in := wire.NewReader(batch)
+			rec.History, err = append(rec.History, record.ReadBatch(in)), in.Done()
+		} else if err == nil {
+			span, err = unpackLogged(span)
+			rec.Spans = append(rec.Spans, span)
+		}
+		if err != nil {
 			return Record{}, err
 		}
 	}
@@ -69,10 +89,9 @@ func logged(span crdt.Span) crdt.Span {
 	return crdt.Span{Rows: span.Outline.Packed}
 }
 
-func readLogged(r *wire.Reader) (crdt.Span, error) {
-	span := crdt.ReadSpan(r)
-	if span.Writer != 0 || r.Err() != nil {
-		return span, r.Err()
+func unpackLogged(span crdt.Span) (crdt.Span, error) {
+	if span.Writer != 0 {
+		return span, nil
 	}
 	if span.Rows != "" && !codec.IsRunVersion(span.Rows[0]) {
 		return crdt.Span{}, fmt.Errorf("a run: %w %d (this build reads %d). Nothing is lost: start the release that wrote it "+

@@ -14,7 +14,7 @@ func TestTheLogReadsBackARunOfEitherFormat(t *testing.T) {
 	for _, keys := range []codec.Keys{codectest.Keys{}, codectest.NewKeys{}} {
 		packed, _, _ := codec.Abridge(span, keys)
 		run, _ := codec.Unpack(string(packed), codec.MaxRunBytes)
-		if got, err := readLogged(wire.NewReader(string(logged(run).Append(nil)))); err != nil || got.Rows != span.Rows {
+		if got, err := unpackLogged(crdt.ReadSpan(wire.NewReader(string(logged(run).Append(nil))))); err != nil || got.Rows != span.Rows {
 			t.Errorf("format %v: it came back changed; error: %v", keys.Format(), err)
 		}
 	}

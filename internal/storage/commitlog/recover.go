@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 )
 
 // recovery gathers what is learnt while changes are put back into the overlay, at a
@@ -43,6 +44,7 @@ type Target struct {
 	// MakeRoom moves them out of memory, if that is full.
 	MakeRoom    func()
 	AddReceipts func([]receipt.Receipt)
+	Records     *record.Spool
 	// LoseReceipts tells of damage that may have taken every copy of some.
 	LoseReceipts func(damage error)
 }
@@ -191,6 +193,7 @@ func (r *recovery) replayLog(floor clock.Vector) (damaged bool, err error) {
 		}
 		r.unsaved = append(r.unsaved, found.own...)
 		r.into.AddReceipts(found.receipts)
+		r.into.Records.Replay(found.history)
 		waiting := len(r.waiting)
 		if err := errors.Join(r.files.setStraysAside(found.files), r.replayOwn(found.own)); err != nil {
 			return false, err
@@ -216,6 +219,7 @@ func (r *recovery) replayLog(floor clock.Vector) (damaged bool, err error) {
 		damaged = damaged || mainIncomplete
 		leavesHole := len(r.waiting) > waiting
 		if unsure || mainIncomplete && (mirrorIncomplete || leavesHole || found.lacks(found.files[mainFile].lastOwn)) {
+			r.into.Records.Follow(nil)
 			r.into.LoseReceipts(errors.New("the log is damaged, and neither of its files is sure to have every write"))
 		}
 	}
@@ -265,7 +269,7 @@ func (r *recovery) replayKept() error {
 	if _, err := r.replay(got.Peers); err != nil {
 		return err
 	}
-	spans := TakeBack(got.Own, r.into.AddReceipts)
+	spans := TakeBack(got.Own, r.into.AddReceipts, r.into.Records)
 	r.unsaved = append(r.unsaved, spans...)
 	return r.replayOwn(spans)
 }

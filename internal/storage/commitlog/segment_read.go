@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 )
 
 // segmentsToReplay returns the listed segments, and any later ones. An earlier one
@@ -31,6 +32,7 @@ type segmentContents struct {
 	durable  lengths     // the least that each file is known to have held
 	own      []crdt.Span // in order
 	receipts []receipt.Receipt
+	history  []record.Batch
 }
 
 // readSegment passes on each record of the main file, but for the last of this node's writes,
@@ -48,6 +50,7 @@ func readSegment(disk vfs.FS, folder *uint64, listed listedSegment, each func(Re
 			ownRecords[i]++
 			c.own = append(c.own, rec.Spans...)
 			c.receipts = append(c.receipts, rec.Receipts...)
+			c.history = append(c.history, rec.History...)
 			if i == mirrorFile {
 				return nil
 			}
@@ -61,6 +64,8 @@ func readSegment(disk vfs.FS, folder *uint64, listed listedSegment, each func(Re
 		}
 	}
 	c.own = InOrder(c.own)
+	slices.SortFunc(c.history, func(a, b record.Batch) int { return a.End().Compare(b.End()) })
+	c.history = slices.CompactFunc(c.history, func(a, b record.Batch) bool { return a.End() == b.End() })
 
 	// A crash may come after a record has reached the main file and before it has reached the mirror. So it may
 	// for two, if a witness lies between them. Any other difference means that the file with fewer has lost some.
@@ -135,6 +140,7 @@ func (c *segmentContents) leaveToTheOriginal(rec *Record) {
 	isIn := func(d clock.Dot) bool { return d.Writer == last.Writer && d.Seq > rec.Spans[0].From }
 	c.own = slices.DeleteFunc(c.own, func(span crdt.Span) bool { return isIn(span.Last()) })
 	c.receipts = slices.DeleteFunc(c.receipts, func(r receipt.Receipt) bool { return isIn(r.Change) })
+	c.history = slices.DeleteFunc(c.history, func(b record.Batch) bool { return isIn(b.End()) })
 }
 
 // MayBeOnDisk looks in a segment for the record that ends with a change of this node's.

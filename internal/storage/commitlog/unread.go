@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/vfs"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 )
 
 // A disk that refuses to read a page may have lost it, or may only be waking up. So a file of
@@ -143,11 +144,12 @@ func (f *Files) RereadOwnLog(held func() clock.Vector) (wanted []crdt.Span, left
 	return wanted, left, nil
 }
 
-// TakeBack returns, in order, the spans of some writes that have turned up, and passes on their receipts.
-func TakeBack(records []Record, add func([]receipt.Receipt)) (spans []crdt.Span) {
+// TakeBack returns, in order, the spans of some writes that have turned up, and passes on their receipts and their history.
+func TakeBack(records []Record, add func([]receipt.Receipt), history *record.Spool) (spans []crdt.Span) {
 	for _, rec := range records {
 		spans = append(spans, rec.Spans...)
 		add(rec.Receipts)
+		history.Add(rec.History...)
 	}
 	return InOrder(spans)
 }

@@ -40,7 +40,7 @@ func keysOf(s share.Share) keys {
 	all := append([]string{view.RosterPrefix, view.IntroductionPrefix, crdt.GivenUpPrefix, store.ListedPrefix}, s.Read...)
 	for _, prefix := range s.Read {
 		if s.Files && !strings.Contains(prefix, view.FileSeparator) {
-			all = append(all, view.FilePrefix+prefix)
+			all = append(all, view.FilePrefix+prefix, view.FilePrefix+view.SegmentMark+prefix, view.ErasedPrefix+prefix)
 		}
 		if names, _, some := zonesUnder(prefix); some {
 			all = append(all, zone.RecordPrefix+names, zone.GrantPrefix+names)

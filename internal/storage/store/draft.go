@@ -27,6 +27,7 @@ type draft struct {
 	epoch   epoch.ID
 	// deadline is the earliest of those that it found yet to come, or zero.
 	deadline int64
+	recording
 }
 
 // noteDeadline is for a document as it was before the write.
@@ -69,6 +70,7 @@ func (st *stage) addDraft(w *write, a *draft) error {
 		a.rows = append(a.rows, crdt.Skip{Last: clock.Dot{Writer: st.writer, Seq: a.after}, Count: a.skipped}.Rows()...)
 	}
 	st.addRows(a.by, a.rows)
+	st.addRecords(a.records, a.by.Dot)
 	st.noteTotals(a.change)
 	w.receipt.Change, w.receipt.Version = a.by.Dot, a.version
 	w.receipt.RestsOn = st.nameReliance(a.change, a.restsOn)
@@ -173,7 +175,7 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		annex.Close()
 		annex = abridgement.Annex
 		entries, outlook := joined(stored, staged), annex.Beside(st)
-		if work += crdt.Footprint(entries); len(entries) >= wideEntries && len(steps) > i+1 {
+		if work += crdt.Footprint(entries); len(entries) >= wideEntries && len(steps) > i+1 && !step.isRecorded {
 			combine(steps[i:])
 		}
 		before := room.before.Resolve(entries, outlook).AtWith(st.now, st.grace)
@@ -213,6 +215,10 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 			w.noteExpired(before, a.by.Writer)
 		}
 		a.noteOverwrites(w, step, before)
+		var shown []byte
+		if step.isRecorded {
+			shown = jsonOf(before)
+		}
 		a.by.Seq++
 		made, err := step.make(change, before, a.by)
 		if err != nil {
@@ -245,6 +251,11 @@ func (st *stage) attempt(w *write, change *crdt.Change, steps []step) (*draft, e
 		st.store.oversized.Note(step.key, size)
 		a.add(step.key, staged, made)
 		work += crdt.Footprint(made) + ruling.note(step, existed, after)
+		if step.isRecorded && step.isRuled() {
+			if err := st.addRecord(w, a, step, shown, jsonOf(after)); err != nil {
+				return nil, err
+			}
+		}
 		if step.key < crdt.SystemPrefix {
 			st.store.written.add(made)
 			st.store.restating.noteMade(made)

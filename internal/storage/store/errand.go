@@ -54,7 +54,7 @@ func (s *Store) RetryKept(client context.Context, r KeptRetry) (Receipt, error) 
 	w := r.write(client)
 	w.claims, w.marks, w.size = true, r.Marks, w.size+len(r.Value.Doc)
 	w.marksAmong = r.MarksAmong
-	w.steps = []step{{key: r.Key, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	w.steps = []step{{key: r.Key, op: api.Restored, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		entries, err := c.RetryKept(r.Key, state, r.Value, r.InBulk, by)
 		return entries, refusal(r.Key, err)
 	}}}

@@ -56,7 +56,7 @@ func Open(ctx context.Context, cfg Config) (_ *Store, err error) {
 	}()
 	s.overlay.SetFolder(s.files.Folder)
 	s.overlay.SetEpoch(s.shown.ID)
-	if err := errors.Join(s.openSnapshot(), s.openReceipts(), s.files.OpenVote()); err != nil {
+	if err := errors.Join(s.openSnapshot(), s.openReceipts(), s.openRecords(), s.files.OpenVote()); err != nil {
 		return nil, err
 	}
 	if err := s.recover(tables); err != nil {

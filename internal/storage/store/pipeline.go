@@ -141,6 +141,7 @@ func (s *Store) enact(st *stage, ahead *flight, inMain func()) error {
 	if s.cfg.Staged != nil {
 		s.cfg.Staged(st.Spans)
 	}
+	st.closeRecords()
 	began := s.cfg.Now()
 	if err := s.appendOwn(&st.Record, ahead, inMain); err != nil {
 		return err
@@ -157,6 +158,7 @@ func (s *Store) lastSyncTook() time.Duration { return time.Duration(s.lastSync.L
 // showOwn puts into effect a record that has been made durable. The caller holds commitMu, or is its group in the mirror.
 func (s *Store) showOwn(rec *commitlog.Record) {
 	s.receipts.Add(rec.Receipts)
+	s.records.Add(rec.History...)
 	err := s.show(rec.Spans)
 	s.own = append(s.own, rec.Spans...)
 	s.mu.Lock()

@@ -49,6 +49,7 @@ func (s *Store) recover(tables overlay.Recovered) error {
 		s.shown.FallBehind(floor)
 	}
 	s.own = found.Unsaved
+	s.records.Resume(s.Seq)
 	s.showLosses(found.Losses)
 	s.ownChanges = andAllOf(found.Made.Beyond(s.shown.Cut()), s.cfg.Writer)
 	s.noteEarlierReliance()
@@ -63,7 +64,7 @@ func (s *Store) target(recordDamage func() error) commitlog.Target {
 			s.spill()
 		}
 	}
-	return commitlog.Target{Clock: s.Clock, Show: s.show, MakeRoom: makeRoom, AddReceipts: s.receipts.Add, LoseReceipts: s.loseReceipts}
+	return commitlog.Target{Clock: s.Clock, Show: s.show, MakeRoom: makeRoom, AddReceipts: s.receipts.Add, Records: s.records, LoseReceipts: s.loseReceipts}
 }
 
 // spill moves the overlay's memtables to tables, while nothing is being applied. On a disk that

@@ -40,6 +40,7 @@ func (s *Store) noteRefused(rec *commitlog.Record) {
 func (s *Store) noteRefusedBehind(ahead, rec *commitlog.Record) {
 	if len(rec.Receipts) > 0 {
 		both := &commitlog.Record{Own: true, Spans: slices.Concat(ahead.Spans, rec.Spans), Receipts: slices.Concat(ahead.Receipts, rec.Receipts)}
+		both.History = slices.Concat(ahead.History, rec.History)
 		s.refused.Store(&refusedGroup{both, s.log.Number, ahead.Last()})
 	}
 }

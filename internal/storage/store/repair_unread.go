@@ -19,7 +19,7 @@ func (r *Repairs) Refusing() bool { return r.files.Refusing.Load() }
 func (r *Repairs) takeBack(records []commitlog.Record) []crdt.Span {
 	r.store.commitMu.Lock()
 	defer r.store.commitMu.Unlock()
-	spans := commitlog.TakeBack(records, r.store.receipts.Add)
+	spans := commitlog.TakeBack(records, r.store.receipts.Add, r.store.records)
 	r.store.own = append(r.store.own, spans...)
 	return spans
 }

@@ -92,6 +92,7 @@ func (s *Store) Rules() (*rule.Set, error) {
 		next.set = last.set
 	} else {
 		next.set = rule.ParseSet(group)
+		s.records.Follow(next.set.HistoryIDs())
 	}
 	s.rules.last.Store(next)
 	return next.set, nil
@@ -127,7 +128,7 @@ type ruledDoc struct {
 	broken  error
 }
 
-// newRuling marks the steps that some rule covers.
+// newRuling marks the steps that some rule or history covers.
 func (s *Store) newRuling(steps []step) (r ruling, err error) {
 	for i := range steps {
 		if steps[i].isRuled == nil || steps[i].make == nil {
@@ -139,6 +140,9 @@ func (s *Store) newRuling(steps []step) (r ruling, err error) {
 			}
 		}
 		steps[i].isCovered = r.rules.Covers(steps[i].key)
+		if steps[i].op != "" {
+			steps[i].keepMillis, steps[i].isRecorded = r.rules.Records(steps[i].key)
+		}
 	}
 	return r, nil
 }
@@ -172,6 +176,9 @@ type Watershed struct {
 	IDs   []string
 	Epoch uint64
 	Last  []clock.Dot
+	// Histories has the ids of those that record all writes after Time. Every write from before Time has been made.
+	Histories []string
+	Time      int64
 }
 
 // Watershed waits its turn as a write does, and so follows any that was drafted under earlier rules. A restart will still find those rules.
@@ -194,6 +201,6 @@ func (st *stage) findWatershed(into *Watershed) error {
 			made[w] = min(last, st.view.Overlay.Seq(w)) // damage may have taken the rest
 		}
 	}
-	*into = Watershed{slices.Clone(rules.IDs), st.view.Epoch().Number, made.Beyond(st.view.Snapshot.Manifest().Cut).Dots()}
+	*into = Watershed{slices.Clone(rules.IDs), st.view.Epoch().Number, made.Beyond(st.view.Snapshot.Manifest().Cut).Dots(), rules.HistoryIDs(), st.now}
 	return nil
 }

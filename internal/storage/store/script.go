@@ -5,8 +5,10 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 )
 
 // Script is a write whose caller makes the entries, under any keys, from what it finds inside the commit.
@@ -21,6 +23,8 @@ type Script struct {
 	Order *Order
 	// Receipts, which another node has made, become durable here with the write.
 	Receipts []receipt.Receipt
+	// Author, if set, stands for the client's.
+	Author *record.Author
 	// Impatient has it fail with [ErrOccupied], and not wait for a slow write.
 	Impatient bool
 }
@@ -43,6 +47,8 @@ type Act struct {
 	Consults bool
 	// IsRuled, if set, is asked after Make whether the change is a client's, which must keep the swarm's rules.
 	IsRuled func() bool
+	// Op, if set, has such a change recorded in its key's history.
+	Op api.Op
 	// Unlimited lets the document pass the limits on size.
 	Unlimited bool
 }
@@ -68,11 +74,11 @@ func (s *Store) PerformAll(client context.Context, scripts []Script) ([]Receipt,
 }
 
 func (sc *Script) write(client context.Context) *write {
-	w := &write{key: sc.Key, client: client, guard: GuardOf(client), claims: sc.Claims, script: sc}
+	w := &write{key: sc.Key, client: client, guard: GuardOf(client), author: sc.Author, claims: sc.Claims, script: sc}
 	w.note(sc.Request...)
 	for _, act := range sc.Acts {
 		next := step{key: act.Key, make: act.Make, then: act.Then, isNeeded: act.IsNeeded, replaces: act.Unlimited, consults: act.Consults}
-		next.isRuled = act.IsRuled
+		next.isRuled, next.op = act.IsRuled, act.Op
 		if act.See != nil {
 			next.see = func(doc []byte) (bool, error) { return true, act.See(doc) }
 		}

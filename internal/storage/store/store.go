@@ -37,6 +37,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/storage/commitlog"
 	"github.com/tidewater-freight/tideline/internal/storage/overlay"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/snapshot"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
@@ -122,6 +123,7 @@ type Store struct {
 	overlay   *overlay.Overlay
 	slices    *bundle.Inbox
 	receipts  *receipt.Book
+	records   *record.Spool
 	queue     commitQueue
 	aside     *aside
 	names     view.Names

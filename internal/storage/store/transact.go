@@ -4,6 +4,7 @@ import (
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/epoch"
 	"github.com/tidewater-freight/tideline/internal/crdt"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 )
 
 // Step is one part of a [Transaction]: a look at a document, then perhaps an edit.
@@ -32,8 +33,9 @@ type Step struct {
 // Transaction is a batch whose steps see what they change, for protocols in
 // which a write answers with what it found.
 type Transaction struct {
-	Steps []Step
-	Guard Guard
+	Steps  []Step
+	Guard  Guard
+	Author record.Author
 	// Epoch and Err are the outcome, as in [Store.Write].
 	Epoch epoch.ID
 	Err   error
@@ -45,7 +47,7 @@ func (s *Store) Transact(transactions []*Transaction) {
 	var writes []*write
 	var owners []*Transaction
 	for _, t := range transactions {
-		w := &write{guard: t.Guard}
+		w := &write{guard: t.Guard, author: &t.Author}
 		if t.Err = w.transact(t.Steps); t.Err == nil {
 			w.obey()
 			s.findListed(w)

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-freight/tideline/internal/base/wire"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/storage/receipt"
+	"github.com/tidewater-freight/tideline/internal/storage/record"
 	"github.com/tidewater-freight/tideline/internal/storage/view"
 )
 
@@ -73,6 +74,7 @@ type write struct {
 	submission *submission
 	client     context.Context // ends if nobody waits for the answer any more. It may be nil
 	guard      Guard
+	author     *record.Author // if nil, it is the client's
 	queuedAt   time.Time
 	turn       chan bool // true to lead a group; false once another leader has answered
 	receipt    Receipt
@@ -91,6 +93,10 @@ type step struct {
 	// isRuled is as [Act.IsRuled], and isCovered says that some rule is about its key.
 	isRuled   func() bool
 	isCovered bool
+	// op is for its record. isRecorded and keepMillis are as [rule.Set.Records] gives them.
+	op         api.Op
+	isRecorded bool
+	keepMillis int64
 	// needsWhole says that an abridged document has been found not to do.
 	needsWhole bool
 	// see, if set, is as [Step.See]. A step that only looks has no make.
@@ -178,7 +184,7 @@ func (w *write) edit(e *api.Edit) error {
 		w.note("check_only")
 	}
 	parsed := &parsedEdit{Edit: edit, op: e.Op, doc: e.Doc, watched: e.IfAbsent || e.CheckOnly || conditional && e.IfMatch != "*"}
-	w.steps = append(w.steps, step{key: e.Key, edit: parsed, make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	w.steps = append(w.steps, step{key: e.Key, op: e.Op, edit: parsed, make: func(c *crdt.Change, s *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		if conditional && !e.Allows(s.Exists(), view.FormatVersion(s.Version())) {
 			return nil, api.Errorf(api.CodePreconditionFailed, "the condition on %q does not hold on this node", e.Key)
 		}
@@ -258,7 +264,7 @@ func (s *Store) settle(client context.Context, verb, id, idempotencyKey string, 
 	w := clientWrite(client, idempotencyKey)
 	w.claims = true
 	w.note(verb, id)
-	w.steps = []step{{key: entry.Key, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
+	w.steps = []step{{key: entry.Key, op: api.Retried, make: func(c *crdt.Change, state *crdt.State, by crdt.Author) ([]crdt.Entry, error) {
 		if held := entry.In(state); held != nil {
 			entries, err := how(c, entry.Key, state, held, by)
 			return entries, refusal(entry.Key, err)

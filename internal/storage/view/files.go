@@ -12,9 +12,9 @@ import (
 // An upload's name is its file's key, FileSeparator, and a number. Its description is the document under FilePrefix and that name.
 const FilePrefix, FileSeparator = crdt.SystemPrefix + "file/", "\x00"
 
-// FileKey takes an upload's name.
+// FileKey takes an upload's name. Of a segment's it gives the prefix.
 func FileKey(name string) string {
-	key, _, _ := strings.Cut(name, FileSeparator)
+	key, _, _ := strings.Cut(strings.TrimPrefix(name, SegmentMark), FileSeparator)
 	return key
 }
 
@@ -27,9 +27,18 @@ type Description struct {
 
 // Descriptions visits, in order, those whose names are in [from, end).
 func (v *View) Descriptions(ctx context.Context, from, end string) iter.Seq2[Description, error] {
+	return v.describedUnder(ctx, FilePrefix, from, end)
+}
+
+// SystemDocs is [View.Descriptions] for all the swarm's own documents under another prefix.
+func (v *View) SystemDocs(ctx context.Context, prefix string) iter.Seq2[Description, error] {
+	return v.describedUnder(ctx, prefix, "", "\xff")
+}
+
+func (v *View) describedUnder(ctx context.Context, prefix, from, end string) iter.Seq2[Description, error] {
 	return func(yield func(Description, error) bool) {
 		var joined []crdt.Entry
-		for r, err := range v.walkLiving(ctx, FilePrefix+from, FilePrefix+end, toExamine) {
+		for r, err := range v.walkLiving(ctx, prefix+from, prefix+end, toExamine) {
 			if err == nil && !r.state.Exists() {
 				continue
 			} else if err == nil && r.hasFar() {
@@ -41,7 +50,7 @@ func (v *View) Descriptions(ctx context.Context, from, end string) iter.Seq2[Des
 				yield(Description{}, err)
 				return
 			}
-			d := Description{Name: strings.Clone(r.key[len(FilePrefix):]), Doc: r.state.JSON()}
+			d := Description{Name: strings.Clone(r.key[len(prefix):]), Doc: r.state.JSON()}
 			for _, e := range r.joinInto(&joined) {
 				if e.Kind == crdt.Value {
 					d.Born = e.Dot()

@@ -15,6 +15,7 @@ from ._transport import Request, Transport, encode
 from .errors import Error
 from .types import (
     Changes,
+    DeclaredHistory,
     Doc,
     Edit,
     Event,
@@ -26,6 +27,7 @@ from .types import (
     QuarantineEntry,
     Read,
     Receipt,
+    RecordPage,
     Rule,
     Totals,
 )
@@ -60,6 +62,7 @@ class Client:
         self._transport = Transport(url, token, cleartext_token, ca, timeout)
         self._retry_for = retry_for
         self._after: str | None = None
+        self._actor: str | None = None
 
     def close(self) -> None:
         self._transport.close()
@@ -75,6 +78,12 @@ class Client:
         waiting = copy.copy(self)
         waiting._after = ",".join(changes)
         return waiting
+
+    def acting_for(self, actor: str) -> Self:
+        """Returns a client whose writes name that person or program in their records of history."""
+        acting = copy.copy(self)
+        acting._actor = actor.encode().decode("latin-1")  # which is how a header is sent, so the node gets UTF-8
+        return acting
 
     def get(self, key: str) -> Read:
         """Reads a document, or raises NotFound."""
@@ -334,6 +343,27 @@ class Client:
     def delete_rule(self, name: str) -> None:
         self._declare(Request("DELETE", _path("rules", name)))
 
+    def put_history(self, name: str, prefix: str, *, keep: Duration | None = None) -> DeclaredHistory:
+        """Has every node record its writes under the prefix. With no keep, the records last for ever."""
+        body = encode(_given(keep=_duration(keep)) | {"prefix": prefix})
+        return cast(DeclaredHistory, self._declare(Request("PUT", _path("histories", name), body=body)))
+
+    def histories(self) -> list[DeclaredHistory]:
+        return cast(list[DeclaredHistory], self._read(Request("GET", "/v1/histories"))["histories"])
+
+    def delete_history(self, name: str) -> None:
+        """Ends the recording, and erases no record."""
+        self._declare(Request("DELETE", _path("histories", name)))
+
+    def history(self, key: str, *, after: str | None = None, limit: int = _MAX_PAGE) -> RecordPage:
+        """Reads a page of a key's records, oldest first. Pass its "next" as after, until that is None."""
+        return cast(RecordPage, self._read(Request("GET", _path("history", key), {"after": after, "limit": limit})))
+
+    def erase_history(self, key: str) -> Receipt:
+        """Erases a key's records until now, at every site. It is not retried, since that could erase later ones."""
+        request = self._waiting(Request("DELETE", _path("history", key)))
+        return cast(Receipt, _retry.change(self._transport, request, 0, None))
+
     def status(self) -> dict[str, Any]:
         """Describes the node."""
         return cast(dict[str, Any], self._read(Request("GET", "/v1/status")))
@@ -346,6 +376,8 @@ class Client:
         return math.inf if self._retry_for else 0
 
     def _waiting(self, request: Request) -> Request:
+        if self._actor:
+            request = request.with_header("Tideline-Actor", self._actor)
         return request.with_header("Tideline-After", self._after) if self._after else request
 
     def _read(self, request: Request) -> Any:

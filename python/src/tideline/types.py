@@ -95,6 +95,41 @@ class Rule(TypedDict):
     violations: NotRequired[int]
 
 
+class DeclaredHistory(TypedDict):
+    name: str
+    prefix: str
+    keep: NotRequired[str]
+    waiting_for: NotRequired[list[str]]
+
+
+class LostTo(TypedDict):
+    id: str
+    reason: str
+
+
+class Record(TypedDict):
+    change: str
+    node: str
+    via: NotRequired[str]
+    token: str
+    actor: str
+    time: str
+    op: str
+    before: dict[str, Any] | None
+    after: dict[str, Any] | None
+    lost: NotRequired[list[LostTo]]
+
+
+class RecordPage(View):
+    records: list[Record]
+    next: str | None
+    complete_from: dict[str, str]
+    complete_until: dict[str, str]
+    silent: list[str]
+    erased: NotRequired[dict[str, str]]
+    lost_unknown: NotRequired[list[str]]
+
+
 class Changed(Doc):
     deleted: bool
     unmatched: NotRequired[bool]

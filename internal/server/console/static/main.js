@@ -5,6 +5,7 @@ import { session } from "./api.js";
 import { documentsPage } from "./documents.js";
 import { h, mount, redraw } from "./dom.js";
 import { filesPage } from "./files.js";
+import { historyPage } from "./history.js";
 import { fleetPage } from "./fleet.js";
 import { ago, count, duration } from "./format.js";
 import { isOverdue } from "./leaves.js";
@@ -21,6 +22,7 @@ const pages = new Map([
   ["documents", { title: "Documents", ...documentsPage({ conflicts: false }) }],
   ["totals", { title: "Totals", ...totalsPage }],
   ["files", { title: "Files", ...filesPage }],
+  ["history", { title: "History", ...historyPage }],
   ["conflicts", { title: "Conflicts", ...documentsPage({ conflicts: true }) }],
   ["quarantine", { title: "Quarantine", ...quarantinePage }],
   ["outcome", { title: "Outcome", ...outcomePage }],
