@@ -242,7 +242,7 @@ A return after three hours adds 55 to 90 MB, far less than the gigabytes that li
 This is arithmetic, and not a measurement.
 
 1. **Everyone holds everything.** At the same load for each depot there are 500,000 changes a second. That is over 20 Mbit/s up on a 15 Mbit/s link, and about two cores.
-   The data would be 67 GB, and a fold over two minutes. Only [partial leaves](../docs/scale.md#ten-thousand-sites) cure this.
+   The data would be 67 GB, and a fold over two minutes. Only [partial leaves](../docs/scale.md#a-fleet-of-ships) cure this.
 2. **A commit waits for folds,** and a node that is still folding when it comes is out of live sync until it has folded or fetched the epoch. The more nodes, the slower the slowest.
 3. **Clocks and cuts have an entry for each writer.** Their traffic is budgeted, so they would be reported less often, and stalls noticed later. Every start adds one [for good](48-what-grows.md#writers).
 4. **Presence and the quorum lease grow with the roster.** Word of a depot would be [minutes old](09-finding-the-swarm.md), and each tally of votes 2.5 kB.
