@@ -38,7 +38,7 @@ type Scenario struct {
 
 // Machine says how this one takes part.
 type Machine struct {
-	// Hosts lists all the machines, or is empty if this is the only one. Sites are dealt to them in turn. The first holds the meeting, on Port.
+	// Hosts lists all the machines, or is empty if this is the only one. Sites are dealt to them in turn. The first holds the meeting, on Port, and the links use the ports that follow.
 	Hosts      []string
 	Self, Port int
 	Binary     string

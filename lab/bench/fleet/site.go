@@ -58,7 +58,7 @@ func (r *run) newSite(index int, firstFolder string) (s *site, err error) {
 	} else {
 		err = errors.Join(credential.Enroll(r.DataDir, s.name()), copyFolder(firstFolder, s.file("")))
 	}
-	listen := ":0"
+	listen := fmt.Sprint(":", r.Port+1+index)
 	if r.isAlone {
 		listen = "127.0.0.1:0"
 	}

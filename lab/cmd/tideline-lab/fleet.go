@@ -44,7 +44,7 @@ func benchFleetCommand() *cobra.Command {
 	flags.StringVar(&m.ImportsDir, "imports", "", "a `folder` that keeps the first epoch for later runs, on the same disk as --scratch")
 	flags.StringSliceVar(&m.Hosts, "hosts", nil, "the `addresses` of all the machines, if there are several. Run the same command on each, with its own --self")
 	flags.IntVar(&m.Self, "self", 0, "this machine's place among the hosts, from 0")
-	flags.IntVar(&m.Port, "port", 7500, "the first machine's TCP port. The links use any UDP ports")
+	flags.IntVar(&m.Port, "port", 7500, "the first machine's TCP port. Each site takes one of the UDP ports that follow it")
 	flags.StringVar(&m.Binary, "binary", "", "the tideline program (default the one beside this)")
 	flags.StringVar(&m.OutDir, "out", "fleet-results", "a `folder` for the report and the nodes' logs")
 	scratch := flags.String("scratch", "", "a `folder` for the nodes' data (default the temporary one)")
