@@ -398,6 +398,7 @@ Some numbers were never used.
 | 950 | [Old against new, on one machine](950-old-against-new-on-one-machine.md) |
 | 960 | [Why 43 depots found too few of their dropped values](960-why-43-depots-found-too-few-dropped-values.md) |
 | 961 | [Where a stayer's core went](961-where-a-stayers-core-went.md) |
+| 1010 | [What a profile does not see, and what is left of a stayer's core](1010-what-a-profile-does-not-see.md) |
 | 1020 | [Runs that went row by row](1020-runs-that-went-row-by-row.md) |
 | 1040 | [A gap is the only evidence of a narrow path](1040-a-gap-is-the-only-evidence.md) |
 | 1041 | [A write behind a file, on a link that loses packets](1041-a-write-behind-a-file.md) |
