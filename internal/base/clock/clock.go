@@ -17,6 +17,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"maps"
+	"math/bits"
 	"slices"
 	"strconv"
 
@@ -110,8 +111,36 @@ func (v Vector) Dots() []Dot {
 			dots = append(dots, Dot{w, s})
 		}
 	}
-	slices.SortFunc(dots, Dot.Compare)
-	return dots
+	return sorted(dots)
+}
+
+// sorted first deals a long list into buckets, by the writers' highest bits. Those are random, so each bucket then has a few.
+// An old swarm's cut has over 100,000 writers, and an epoch lists it several times.
+func sorted(dots []Dot) []Dot {
+	const fewest = 1024
+	if len(dots) < fewest {
+		slices.SortFunc(dots, Dot.Compare)
+		return dots
+	}
+	width := bits.Len(uint(len(dots))) - 2
+	ends, dealt := make([]int32, 1<<width+1), make([]Dot, len(dots))
+	for _, d := range dots {
+		ends[d.Writer>>(64-width)+1]++
+	}
+	for i := range ends[1:] {
+		ends[i+1] += ends[i]
+	}
+	for _, d := range dots { // which moves each from its bucket's start to its end
+		end := &ends[d.Writer>>(64-width)]
+		dealt[*end] = d
+		*end++
+	}
+	start := int32(0)
+	for _, end := range ends {
+		slices.SortFunc(dealt[start:end], Dot.Compare)
+		start = end
+	}
+	return dealt
 }
 
 // Fingerprint is equal for equal vectors, and otherwise almost never.

@@ -51,3 +51,16 @@ func FuzzVector(f *testing.F) {
 		}
 	})
 }
+
+func TestALongVectorsDotsAreInOrderHoweverItsWritersAreSpread(t *testing.T) {
+	for _, step := range []WriterID{1, 1 << 51, 0x9e3779b97f4a7c15} {
+		v := Vector{^WriterID(0): 1}
+		for i := range WriterID(5000) {
+			v[i*step] = Seq(1 + i)
+		}
+		dots := v.Dots()
+		if len(dots) != len(v) || !slices.IsSortedFunc(dots, Dot.Compare) || !maps.Equal(ReadVector(wire.NewReader(string(AppendDots(nil, dots)))), v) {
+			t.Errorf("writers that are %d apart are not listed in order, or not all", step)
+		}
+	}
+}

@@ -202,13 +202,11 @@ func (v *View) Between(ctx context.Context, had, cut clock.Vector) (iter.Seq2[cr
 
 func (v *View) upto(cut clock.Vector) ([]excerpt, crdt.Sifts, error) {
 	wanted := extent{}
-	for _, d := range cut.Dots() {
+	for _, d := range cut.Beyond(v.clock.cut).Dots() {
 		if !v.Covers(d) {
 			return nil, nil, fmt.Errorf("changes up to %s: %w", d, ErrBehind)
 		}
-		if from := v.clock.cut[d.Writer]; from < d.Seq {
-			wanted[d.Writer] = interval{from, d.Seq}
-		}
+		wanted[d.Writer] = interval{v.clock.cut[d.Writer], d.Seq}
 	}
 	excerpts, err := v.exactly(wanted)
 	return excerpts, v.sifts.among(wanted), err
