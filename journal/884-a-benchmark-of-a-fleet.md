@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Status:** in use, but run only small.
+**Status:** superseded by [journal 1030](1030-fitting-3000-sites-in-half-an-hour.md).
 
 **Summary:** `bench fleet` plays hubs, depots that only dial out, and partial leaves, in a swarm with a made-up past. It is meant for 3,000 sites, and has been run with 15. [The sizing guide](../docs/scale.md#measuring-a-fleet) says how to run it.
 

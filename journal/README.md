@@ -400,6 +400,9 @@ Some numbers were never used.
 | 961 | [Where a stayer's core went](961-where-a-stayers-core-went.md) |
 | 1010 | [What a profile does not see, and what is left of a stayer's core](1010-what-a-profile-does-not-see.md) |
 | 1020 | [Runs that went row by row](1020-runs-that-went-row-by-row.md) |
+| 1030 | [Fitting 3,000 sites in half an hour](1030-fitting-3000-sites-in-half-an-hour.md) |
+| 1031 | [A node with 30 million documents, a year old](1031-a-node-with-30-million-documents.md) |
+| 1032 | [Leaves in a large return](1032-leaves-in-a-large-return.md) |
 | 1040 | [A gap is the only evidence of a narrow path](1040-a-gap-is-the-only-evidence.md) |
 | 1041 | [A write behind a file, on a link that loses packets](1041-a-write-behind-a-file.md) |
 | 1042 | [Senders, packers, and three faults that stay](1042-senders-packers-and-faults.md) |
