@@ -30,7 +30,7 @@ The leaf is told its speeds. Each row adds to the one before. Each figure is a r
 | A window that is so paced gets two round trips more | 0.58, 0.58 | 3.0, 1.6 | 0.10, 0.09 | 0.90, 0.89 |
 | **As built:** only while pieces meet no queue, and with the changes below | 0.60, 0.60, 0.57 | 2.7, 3.1, 2.2 | 0.12, 0.10, 0.10 | 0.84, 0.86, 0.88 |
 
-The fifth change costs the slowest write about a second, and gives the file a tenth of the link back. The condition on it is for live traffic. With writes of 7 kB the median was 1.58 s at first, 1.21 without the condition, and 0.88 as built; the slowest 5.4, 5.1 and 4.1.
+The fourth change costs the slowest write about a second, and gives the file a tenth of the link back. The condition on it is for live traffic. With writes of 7 kB the median was 1.58 s at first, 1.21 without the condition, and 0.88 as built; the slowest 5.4, 5.1 and 4.1.
 
 At 64 kbit/s the median fell from 1.02 s to 0.88, and the slowest from 4.6 to 3.1. **A leaf that is not told its speeds gains nothing:** 0.56 and 2.8 s before, and 0.58 and 3.7 after.
 
