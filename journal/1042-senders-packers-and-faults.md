@@ -24,7 +24,7 @@ Five routes carry backlogs, and each calls `codec.Pack`, `codec.Abridge` or `cod
 
 | Route | Why its choice is its own |
 |---|---|
-| The relay's runs | Abridges only where that pays, and not for a writer whose keys a neighbour could not read |
+| The relay's runs | Abridges only where that pays, and not for runs that a swap has made unreadable |
 | A hand-in | Its ends are on different epochs, so it can never name keys by place. It batches only what is in memory |
 | Bundles | Cut by ranges of keys, and stored |
 | A leaf's rounds | Shared among leaves, and always abridged if they can be, since bytes cost most there |

@@ -406,6 +406,7 @@ Some numbers were never used.
 | 1040 | [A gap is the only evidence of a narrow path](1040-a-gap-is-the-only-evidence.md) |
 | 1041 | [A write behind a file, on a link that loses packets](1041-a-write-behind-a-file.md) |
 | 1042 | [Senders, packers, and three faults that stay](1042-senders-packers-and-faults.md) |
+| 1043 | [Twelve replicas, and the comparison once more](1043-twelve-replicas.md) |
 | 1050 | [The history of a document](1050-history.md) |
 | 1060 | [A shorter manual](1060-a-shorter-manual.md) |
 | 1070 | [The return on 600 nodes, after the collapse](1070-the-return-on-600-nodes-after-the-collapse.md) |
