@@ -25,7 +25,7 @@ The last four rows are medians, and the manual has the first column. No audit fo
 
 **The run that failed** never reached its heal: a compaction answered `no_quorum`. The harness had just restarted all twelve voters, to tell them their speeds, and then cut four off. By our reading they had not yet been counted again, so [the stall was right](../docs/promises.md#voters). The logs were not kept. The harness now compacts between the two, and has not been played so.
 
-**Round trips do not excuse the loss on `geo`.** Tideline took 10.7, and the others under 8. All had a tenth of their bytes after 3 to 3.6. By our reading, a return of this size fetches a difference, swaps, and only then has the other returners' changes relayed to it, where the others get everything at once. We did not time those steps.
+**Round trips do not excuse the loss on `geo`.** Tideline took 10.7 of them, and the others under 8. All had a tenth of their bytes after 3 to 3.6. By our reading, a return of this size fetches a difference, swaps, and only then has the other returners' changes relayed to it, where the others get everything at once. We did not time those steps.
 
 ## Two replicas
 
