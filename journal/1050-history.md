@@ -34,6 +34,7 @@ These were decided by argument, but for the idle reports, which were built three
 - That left an auditor waiting as long as the swarm had been idle: a test of real nodes had not ended after 70 s. A search now prompts the longest silent, and it took 33 s.
 - A merged segment that went with its keeper's disk before it was copied would have been a gap for all sites for ever, though its inputs were whole. It is now spare until they are deleted. This was found by reading.
 - A backup first failed if the node could not seal its records, which is just when a disk is full. It now counts them as a missing file.
+- A backup's hold on merges first ran out by itself, so an erasure just after it took 30 s. The backup now ends it.
 
 ## Figures
 

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/base64"
 	"slices"
 	"time"
@@ -214,26 +215,27 @@ func (n *Node) holdHistory(ctx context.Context) {
 	if n.historian() == nil || n.replica.IsLeaf() { // whose backup has only what is on its disk
 		return
 	}
+	id := rand.Text()
 	for _, keeper := range n.keepers(ctx) {
 		deadline := time.Now().Add(holdWithin)
-		change, err := n.hold(ctx, keeper)
-		for ; change == "" && err == nil && time.Now().Before(deadline); change, err = n.hold(ctx, keeper) {
+		change, err := n.hold(ctx, keeper, id, false)
+		for ; change == "" && err == nil && time.Now().Before(deadline); change, err = n.hold(ctx, keeper, id, false) {
 			time.Sleep(lookEvery)
 		}
 		_ = n.awaitChange(ctx, change, front.Scope{}, time.Until(deadline)) // the backup says if it lacks any segment
 	}
-	go func() {
-		for {
+	go func(lasting context.Context) {
+		for ends := false; !ends; {
 			select {
 			case <-ctx.Done():
-				return
+				ends = true // so that erasures need not wait
 			case <-time.After(holdEvery):
 			}
-			for _, keeper := range n.keepers(ctx) {
-				_, _ = n.hold(ctx, keeper) // likewise
+			for _, keeper := range n.keepers(lasting) {
+				_, _ = n.hold(lasting, keeper, id, ends) // likewise
 			}
 		}
-	}()
+	}(context.WithoutCancel(ctx))
 }
 
 func (n *Node) keepers(ctx context.Context) []string {
@@ -241,6 +243,6 @@ func (n *Node) keepers(ctx context.Context) []string {
 	return append(others, n.name)
 }
 
-func (n *Node) hold(ctx context.Context, keeper string) (change string, err error) {
-	return await(ctx, n, func(done func(string, error)) { n.replica.History().Hold(keeper, holdWithin, done) })
+func (n *Node) hold(ctx context.Context, keeper, backup string, ends bool) (change string, err error) {
+	return await(ctx, n, func(done func(string, error)) { n.replica.History().Hold(keeper, backup, ends, holdWithin, done) })
 }

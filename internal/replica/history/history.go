@@ -93,7 +93,7 @@ func (s *Service) stores() []*store.Store {
 func New(cfg Config) *Service {
 	s := &Service{Config: cfg}
 	s.own[0], s.examined, s.erasedAt = cfg.Store, map[string]*examination{}, map[string]int{}
-	s.restsUntil = map[string]time.Time{}
+	s.restsUntil, s.holds = map[string]time.Time{}, map[string]time.Time{}
 	return s
 }
 

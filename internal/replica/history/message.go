@@ -29,7 +29,7 @@ const pieceBytes, maxFindingBytes = 384 << 10, 4 * record.MaxSpoolBytes
 
 type request struct {
 	kind byte
-	// subject is a key or a site, and text a place, a report or a change.
+	// subject is a key, a site or a backup's id, and text a place, a report or a change.
 	subject, text string
 	limit, offset int
 }
@@ -80,7 +80,7 @@ func (s *Service) AnswerAtOnce(encoded []byte) (answer []byte, taken bool) {
 	case q.kind == askToSecure:
 		return s.answerSecure(q.text), true
 	case q.kind == askToHold:
-		return s.hold(), true
+		return s.hold(q.subject, q.text != ""), true
 	case q.kind == askToReport:
 		return s.answerPrompt(), true
 	}

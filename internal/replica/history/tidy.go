@@ -45,10 +45,12 @@ type tidying struct {
 	erased   []view.Erased
 	erasedAt map[string]int
 
-	successions       []succession
-	isRetiring        bool
-	passAt, heldUntil time.Time
-	rest              time.Duration
+	successions []succession
+	isRetiring  bool
+	passAt      time.Time
+	// holds has when each backup's ends, by its id.
+	holds map[string]time.Time
+	rest  time.Duration
 }
 
 // examination is what is known of a segment on this disk.
@@ -74,7 +76,8 @@ func (s *Service) tendTidying() {
 	ready := slices.IndexFunc(s.successions, func(m succession) bool {
 		return m.successor.count == 0 || s.Keep.IsCopied(m.successor.Name) || s.isOnlyKeeper()
 	})
-	if ready >= 0 && now.After(s.heldUntil) {
+	maps.DeleteFunc(s.holds, func(_ string, until time.Time) bool { return now.After(until) })
+	if ready >= 0 && len(s.holds) == 0 {
 		m := s.successions[ready]
 		s.isRetiring = true
 		s.Tidying.Start("delete merged segments of history", func(ctx context.Context) error { return s.retire(ctx, m) }, func(err error) {
@@ -109,21 +112,30 @@ func (b Book) checkWriter(born clock.Dot) error {
 }
 
 // hold returns this node's last change, which follows every deletion that it will make within holdLasts. It returns nothing while one is under way.
-func (s *Service) hold() []byte {
-	if s.heldUntil = s.Host.Now().Add(holdLasts); s.isRetiring {
+func (s *Service) hold(backup string, ends bool) []byte {
+	if ends {
+		delete(s.holds, backup)
+	} else if s.Keep.IsKeeper() || len(s.successions) > 0 {
+		s.holds[backup] = s.Host.Now().Add(holdLasts)
+	}
+	if s.isRetiring {
 		return nil
 	}
 	writer := s.Store.Writer()
 	return []byte(clock.Dot{Writer: writer, Seq: s.Store.Seq(writer)}.String())
 }
 
-// Hold asks a keeper, which may be this node, to delete no description for the next half minute. It passes on that one's last change, or else nothing.
-func (s *Service) Hold(keeper string, wait time.Duration, done func(change string, err error)) {
+// Hold asks a keeper, which may be this node, to delete no description for the next half minute, or ends that. It passes on that one's last change, or else nothing.
+func (s *Service) Hold(keeper, backup string, ends bool, wait time.Duration, done func(change string, err error)) {
 	if keeper == s.Files.Node {
-		done(string(s.hold()), nil)
+		done(string(s.hold(backup, ends)), nil)
 		return
 	}
-	s.Ask(keeper, request{kind: askToHold}.encode(), wait, func(answer []byte, err error) { done(string(answer), err) })
+	q := request{kind: askToHold, subject: backup}
+	if ends {
+		q.text = "end"
+	}
+	s.Ask(keeper, q.encode(), wait, func(answer []byte, err error) { done(string(answer), err) })
 }
 
 // pass is one job, which makes at most one merge.
