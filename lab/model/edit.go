@@ -498,8 +498,11 @@ func (e *edit) writesOver(v *value) bool {
 	return overlapsAny(e.changes, v.path) || overlapsAny(e.mayRestart, v.path) || !v.increment && overlapsAny(e.mayChange, v.path)
 }
 
-// leavesInConflict reports whether the edit found another depot's value beaten, and changed nothing there, or only the members of the object that beat it.
-func (e *edit) leavesInConflict(v *value) bool {
+// leavesInConflict is [edit.onlyBeats], for another depot's value.
+func (e *edit) leavesInConflict(v *value) bool { return !e.sameDepot(v.edit) && e.onlyBeats(v) }
+
+// onlyBeats reports whether the edit found a value beaten, and changed nothing there, or only the members of the object that beat it.
+func (e *edit) onlyBeats(v *value) bool {
 	_, isBeaten := e.write.Before.Keys[e.Key].Conflicts[strings.TrimSuffix(string(v.path), "/")]
 	found := fields(e.write.Before.Keys[e.Key].Doc)
 	isAtOrAbove := func(p path) bool { return len(p) <= len(v.path) && p.overlaps(v.path) }
@@ -508,7 +511,7 @@ func (e *edit) leavesInConflict(v *value) bool {
 	keepsItsForm := slices.ContainsFunc(slices.Collect(maps.Keys(found)), isBeneath) && slices.ContainsFunc(e.named, isBeneath) ||
 		!overlapsAny(changed, v.path[:strings.IndexByte(string(v.path[1:]), '/')+2])
 	isAlone := len(e.write.Edits) == 1 && !e.write.Before.BeforeFormat10
-	return isAlone && isBeaten && e.shown[v.atom] && !e.sameDepot(v.edit) && keepsItsForm && !slices.ContainsFunc(changed, isAtOrAbove)
+	return isAlone && isBeaten && e.shown[v.atom] && keepsItsForm && !slices.ContainsFunc(changed, isAtOrAbove)
 }
 
 func (e *edit) wasShown(v *value) bool { return e.shown[v.atom] }

@@ -20,6 +20,7 @@ import (
 //	a retry ID              likewise, of an entry that a was last said to show
 //	a tidies                a makes a change that no client asked for, such as a withdrawal
 //	a restates DOC          a adds those values to the entry of its put that raced a delete
+//	a restarts              a goes on as another writer
 //	a restores              a goes on with another disk, which has all that it held
 //	a > b                   b receives all that a holds; "a >> b" only a's own writes
 //	epoch a b               an epoch holds all that a does, and a and b are on it
@@ -102,6 +103,24 @@ var stories = map[string]string{
 		c not NothingComesBack: {"o":"b"} /o={"x":"again"}
 		a > c
 		c shows {"o":"b"} deleted:{"o":{"x":"again"}}`,
+	"a value that an object had beaten shows once that is removed, unless the removal saw it": `
+		a put {}; a > b; b shows {}; a patch {"o":"a"}; b patch {"o":{"x":"b"}}; a > c; b > c
+		c shows {"o":{"x":"b"}} /o="a"; c patch {"o":{"y":"c"}}
+		c not NothingComesBack: {"o":"a"}
+		c >> b; b shows {"o":{"x":"b","y":"c"}}; b put {}; b > a; c > a
+		a shows {"o":"a"}
+		c shows {"o":{"x":"b","y":"c"}} /o="a"; c patch {"o":null}; c > a
+		a not NothingComesBack: {"o":"a"}`,
+	"a value that its own writer has displaced stays off the document": `
+		a put {}; a > b; b shows {}; a patch {"o":"a"}; b patch {"o":{"x":"b"}}; b > a
+		a shows {"o":{"x":"b"}} /o="a"; a patch {"o":{"y":"a"}}; a > b; b shows {"o":{"x":"b","y":"a"}}; b put {}
+		b not NothingComesBack: {"o":"a"}`,
+	"a depot that has restarted need not displace its value": `
+		a put {}; a > b; b shows {}; a patch {"o":"a"}; b patch {"o":{"x":"b"}}; b > a; a restarts
+		a shows {"o":{"x":"b"}} /o="a"; a patch {"o":{"y":"a"}}
+		a not NothingComesBack: {"o":"a"}
+		a >> b; b shows {"o":{"x":"b","y":"a"}}; b put {}; b > a
+		a shows {"o":"a"}`,
 	"a write that raced nothing lands": `
 		a put {"v":"old"}; a > b; b shows {"v":"old"}; a patch {"x":"a"}; b patch {"y":"b"}; b > a
 		a shows {"v":"old","x":"a","y":"b"}
@@ -392,6 +411,8 @@ func (s *story) play(line string) {
 	case verb == "restates":
 		d.clock[d.writer]++
 		s.AddRestatement(clock.Dot{Writer: d.writer, Seq: d.clock[d.writer]}, "k", rest, s.view(d, d.keys))
+	case verb == "restarts":
+		d.writer += clock.WriterID(len(s.depots))
 	case verb == "restores":
 		d.name += " anew"
 	case verb == ">":

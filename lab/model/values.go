@@ -125,6 +125,9 @@ func (k *key) whatReplaces(v *value) (Rule, *edit) {
 		if r.leavesInConflict(v) && k.of(r).quarantined { // it had only gone on beating the value
 			continue
 		}
+		if k.mayOutlastItsObject(v, r) {
+			continue
+		}
 		if !v.increment || r.ends() {
 			return NothingComesBack, r
 		}
@@ -133,6 +136,15 @@ func (k *key) whatReplaces(v *value) (Rule, *edit) {
 		}
 	}
 	return "", nil
+}
+
+// mayOutlastItsObject reports whether a value stayed a conflict through an edit of the object that beat it, and that object has since been removed.
+// The removal takes the value only if it was shown that. The value's own writer moves it to the list instead, unless its depot has restarted in between.
+func (k *key) mayOutlastItsObject(v *value, r *edit) bool {
+	removesIt := func(later *edit) bool {
+		return later.holds(r) && !later.deletes() && later.onlyRemoves(v.path) && k.mayStand(later)
+	}
+	return !v.increment && r.write.ID.Writer != v.edit.write.ID.Writer && slices.ContainsFunc(k.edits, removesIt) && r.onlyBeats(v)
 }
 
 // mayBeRecounted reports whether an increment that one set or removal saw may count
