@@ -54,6 +54,7 @@ var causes = []cause{
 			"expired-keys-travel-though-nothing-changed",
 			"healthy-depot-is-stale-beside-a-thin-uplink",
 			"long-queues-on-every-link-make-a-large-swarm-stale",
+			"runs-wait-for-a-slow-vote",
 		},
 	},
 	{
@@ -115,6 +116,7 @@ var causes = []cause{
 			"digest-misses-an-orphan-whose-creation-is-given-up",
 			"verify-misses-a-lost-file-after-a-crash",
 			"verify-passes-a-missing-spool",
+			"keeper-is-named-and-leaves-again-and-again",
 		},
 	},
 	{
