@@ -202,3 +202,20 @@ func TestAStragglerFetchesADifferenceThatIsLessThanItsRemainder(t *testing.T) {
 		t.Errorf("it received %d more bytes, for an epoch with no documents", got)
 	}
 }
+
+// A straggler is sent a run for each short gap, and that must not happen to all the nodes of a swarm that is short of processor.
+func TestADepotWhoseLinkHasRoomNeverStraggles(t *testing.T) {
+	t.Parallel()
+	swarm := newSwarmOf(t, 4)
+	slow := swarm[3]
+	slow.world.CutOff(slow)
+	slow.world.Run(20 * time.Second)
+	swarm[0].putPhotos(40, 100<<10)
+	swarm[0].spread(swarm[:3], time.Minute)
+	slow.jobsHang = true
+	slow.world.Heal()
+	slow.world.Run(surelyStragglesAfter + time.Minute)
+	if slow.state == api.StateCurrent || slow.straggling.isSo || swarm[0].relay.HasStragglers() {
+		t.Errorf("it has received up to %.0f bytes a second, and straggles: %v. %s", slow.straggling.peakPerSec, slow.straggling.isSo, slow.Describe())
+	}
+}
