@@ -7,6 +7,7 @@
 // [Bench.Prepare] plays an epoch up to some minute into a folder, and saves the changes that follow as a tape.
 // [Bench.Parts] plays the tape to a store, and times each part of its work. [Bench.Whole] plays it to a real
 // node, through neighbours that have no documents (neighbour.go), and takes the processor time of the process.
+// [Bench.Recover] needs no tape. It plays the writers to a swarm of real nodes that has been made to lag (swarm.go).
 package busy
 
 import (

@@ -33,23 +33,12 @@ func benchBusyCommand() *cobra.Command {
 			"It times each part of the work in a store of its own build, and then runs a whole node on one processor. " +
 			"That needs Linux and two more processors, but not root.",
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if !cmd.Flags().Changed("seed") {
-				b.spec.Seed = rand.Uint64N(1e6)
-			}
-			return b.run(cmd)
-		},
+		RunE: func(cmd *cobra.Command, _ []string) error { return b.run(cmd) },
 	}
 	flags, s := cmd.Flags(), &b.spec
-	flags.SortFlags = false
-	flags.StringVar(&s.Workload, "workload", "scatter", "one of "+strings.Join(busy.Workloads, ", "))
-	flags.IntVar(&s.Writers, "writers", 600, "how many depots are made up")
+	addFleetFlags(cmd, s, fullDocs)
 	flags.IntVar(&s.Minute, "minute", 15, "how far into an epoch to measure")
 	flags.IntVar(&s.Returned, "returned", 0, "how many of the writers' changes up to then come as runs, as after an outage")
-	flags.IntVar(&s.Rate, "rate", fullRate, "their writes a second, in all")
-	flags.IntVar(&s.Docs, "docs", fullDocs, "how many documents there are")
-	flags.DurationVar(&s.Lag, "lag", 2*time.Second, "each writer hears each other after half of this to all of it")
-	flags.Uint64Var(&s.Seed, "seed", 0, "picks the documents, the writes and the lags (default a new one)")
 	flags.IntVar(&s.Warm, "warm", 30, "the `seconds` that are played after the node starts, before any are measured")
 	flags.IntVar(&s.Measured, "seconds", 60, "how many are measured")
 	flags.StringSliceVar(&b.measured, "measure", []string{"store", "node"}, "any of store, fold and node, in turn")
@@ -62,6 +51,23 @@ func benchBusyCommand() *cobra.Command {
 	flags.IntVar(&b.port, "port", 7500, "the first of the two ports that it uses, on the loopback address")
 	flags.StringVar(&b.profile, "profile", "", "save a profile to this `file`, if only one thing is measured")
 	return cmd
+}
+
+// addFleetFlags adds those that say what the made-up writers do.
+func addFleetFlags(cmd *cobra.Command, s *busy.Spec, docs int) {
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&s.Workload, "workload", "scatter", "one of "+strings.Join(busy.Workloads, ", "))
+	flags.IntVar(&s.Writers, "writers", 600, "how many depots are made up")
+	flags.IntVar(&s.Rate, "rate", fullRate, "their writes a second, in all")
+	flags.IntVar(&s.Docs, "docs", docs, "how many documents there are")
+	flags.DurationVar(&s.Lag, "lag", 2*time.Second, "each writer hears each other after half of this to all of it")
+	flags.Uint64Var(&s.Seed, "seed", 0, "picks the documents, the writes and the lags (default a new one)")
+	cmd.PreRun = func(*cobra.Command, []string) {
+		if !flags.Changed("seed") {
+			s.Seed = rand.Uint64N(1e6)
+		}
+	}
 }
 
 func (b *busyFlags) run(cmd *cobra.Command) (err error) {

@@ -2,9 +2,7 @@ package main
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,23 +25,12 @@ func benchLagCommand() *cobra.Command {
 			"Real nodes pass on the changes of hundreds of made-up writers, all of which are held back for a while. " +
 			"It needs Linux, a processor for each node, and four more.",
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if !cmd.Flags().Changed("seed") {
-				b.spec.Seed = rand.Uint64N(1e6)
-			}
-			return b.run(cmd)
-		},
+		RunE: func(cmd *cobra.Command, _ []string) error { return b.run(cmd) },
 	}
 	flags, s := cmd.Flags(), &b.spec
-	flags.SortFlags = false
-	flags.StringVar(&s.Workload, "workload", "scatter", "as for bench busy")
-	flags.IntVar(&s.Writers, "writers", 600, "how many depots are made up")
-	flags.IntVar(&s.Rate, "rate", fullRate, "their writes a second, in all")
-	flags.IntVar(&s.Docs, "docs", fullDocs/10, "how many documents there are")
-	flags.DurationVar(&s.Lag, "lag", 2*time.Second, "each writer hears each other after half of this to all of it")
-	flags.Uint64Var(&s.Seed, "seed", 0, "picks the documents, the writes and the lags (default a new one)")
+	addFleetFlags(cmd, s, fullDocs/10)
 	flags.IntVar(&b.swarm.Nodes, "nodes", 12, "how many are real")
-	flags.Float64Var(&b.swarm.Core, "core", 0.6, "the `share` of its processor that each has")
+	flags.Float64Var(&b.swarm.Core, "core", 0.7, "the `share` of its processor that each has")
 	flags.IntVar(&b.swarm.Slow, "slow", 0, "how many of them have only half of that")
 	flags.IntVar(&s.Warm, "warm", 20, "the `seconds` before the changes are held back")
 	flags.IntVar(&b.swarm.Held, "held", 60, "the `seconds` for which they are")
