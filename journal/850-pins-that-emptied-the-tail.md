@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Status:** in use. The cause is reproduced in the simulator, and matches [the run on 600 nodes](790-shared-keys-and-claims-on-600-nodes.md). It is not proved for that run.
+**Status:** pins have [given way to keeping whatever a neighbour lacks](1000-a-swarm-that-lags-everywhere.md), still in room of its own. The cause is reproduced in the simulator, and matches [the run on 600 nodes](790-shared-keys-and-claims-on-600-nodes.md). It is not proved for that run.
 
 **Summary:** after a return, the relay's tail threw away the newest changes of every writer that was not pinned. Nodes that had never lagged then needed runs, each run cost a scan and pinned again, and a cut within one could not be folded. Pinned pages now have room of their own.
 

@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Status:** **strain, and so putting off live changes, is [off since a run on 600 nodes](961-where-a-stayers-core-went.md).** Its gain was never established: every timing of it was disturbed. The cheaper intake of runs is in use, and measured. A write's slowest waits were not cut.
+**Status:** **strain, and so putting off live changes, [lost on 600 nodes](961-where-a-stayers-core-went.md), and has been [deleted](1000-a-swarm-that-lags-everywhere.md).** Its gain was never established: every timing of it was disturbed. The cheaper intake of runs is in use, and measured. A write's slowest waits were not cut.
 
 **Summary:** a node whose live changes take most of its one core now puts them off while its runs or its snapshot wait, and is no longer asked to pass them on. A node that has fallen far behind takes runs for a ninth of what they cost it.
 

@@ -37,6 +37,7 @@ Where a losing option was built, the commit that holds it is named. The others l
 
 8. **A field that many depots write is kept as a table, with a row for each** ([entry 640](640-busy-documents.md)). Its history grows with the square of its writers until the next fold, and walking that for every request filled 600 cores.
    Sixty depots hid this, and later [hid two more faults](961-where-a-stayers-core-went.md). So a change is now judged [among 600 writers](641-one-node-under-live-traffic.md).
+   A node that lags is [streamed what it lacks](1000-a-swarm-that-lags-everywhere.md), since short runs cost a scan each, and a swarm that went over to them never caught up.
 
 9. **A final answer comes from one writer** ([entry 221](221-homes.md)). A claim is provisional until an epoch holds it. So the keys of a zone are written by one depot alone, which checks each condition itself.
    The merge is unchanged, and other nodes spent about 15 times less on such a write than on a claim.
@@ -398,6 +399,7 @@ Some numbers were never used.
 | 950 | [Old against new, on one machine](950-old-against-new-on-one-machine.md) |
 | 960 | [Why 43 depots found too few of their dropped values](960-why-43-depots-found-too-few-dropped-values.md) |
 | 961 | [Where a stayer's core went](961-where-a-stayers-core-went.md) |
+| 1000 | [A swarm that lags everywhere](1000-a-swarm-that-lags-everywhere.md) |
 | 1010 | [What a profile does not see, and what is left of a stayer's core](1010-what-a-profile-does-not-see.md) |
 | 1020 | [Runs that went row by row](1020-runs-that-went-row-by-row.md) |
 | 1030 | [Fitting 3,000 sites in half an hour](1030-fitting-3000-sites-in-half-an-hour.md) |

@@ -21,7 +21,7 @@ import (
 // is full, the oldest page goes, unless a neighbour still lacks it.
 //
 // Such a page is spared, in room of its own. So a neighbour that lags, or has just had a run, can be streamed the rest. Otherwise it would
-// need a run, which costs a scan here and leaves a hole in its own tail, so that its neighbours need runs too. See journal 1000.
+// need a run, which costs a scan here and leaves a hole in its own tail, so that its neighbours need runs too. See journals 850 and 1000.
 type tail struct {
 	// Each queue lists a writer once for each of its pages, oldest first. A writer's spared pages come before its others.
 	queue, spared      []*writerState
