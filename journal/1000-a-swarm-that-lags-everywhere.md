@@ -89,6 +89,8 @@ Each change by itself:
 
 With the first two and 70% of a core, a backlog was streamed for 27% less a change than live traffic, since its batches are large. That is from one run's slope: lag fell by 1.5 s a second, with 37 points of the node's share going to live changes and 30 to spare.
 The fourth is from `bench busy --minute 1 --returned 600 --docs 600000 --warm 0 --seconds 10 --measure store`, and gave the same answers.
+**It has a price:** in the rig's small `scatter`, taking in a row rose from 217 statements to 379, and merging one from 42 to 199, since each new table spells its shared keys out again. The rig counts no reads.
+We took that, because it is paid in a job and not in the queue of writes. Runs of over 16,384 keys, such as a full-size backlog, are left alone.
 
 These runs came between, with 60% of a core, which left almost nothing to spare when the machine was busy. They show the noise more than the changes.
 
