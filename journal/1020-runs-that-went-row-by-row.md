@@ -18,7 +18,7 @@ A node whose last job had two kept it for as long as no more runs came, which fo
 | The first table after the swap failed | Unlikely. One late node was profiled through its swap. It has no sample in `Store.Ingest`, where to check one table's runs takes about 60 ms, or six samples |
 | **The mark was set before the outage** | This fits both. The played half hour before the cut is the only time at which those nodes could have had it set |
 
-The error was not logged. Two are ordinary under load: a live change overtakes a run while its table is written, or a run is one large batch, which is not in key order. Twelve real nodes that logged every such error met none.
+The error was not logged. Two are ordinary under load: a live change overtakes a run while its table is written, or a run is one large batch, which is not in key order. Twelve real nodes that logged every such error met none, but [six swarms of 30](1021-three-builds-on-one-machine.md) met the second three times.
 **`scatter` had it too.** Of the nodes that were profiled in [its return and collapse](910-the-return-on-600-and-1000-nodes.md#the-collapse), 12 of 66 returning nodes and 5 of 280 stayers unpacked for over a second, and hardly asked the store. They spent 5.8 s of 20 on that, where a returning node that made tables spent 1.5.
 The two nodes that took 68 s [on 600](790-shared-keys-and-claims-on-600-nodes.md) looked the same from outside, with an early swap and then a busy core and idle links. They were not profiled, so that is only a guess.
 

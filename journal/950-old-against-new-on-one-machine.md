@@ -76,5 +76,5 @@ The later epoch may be the price of [carrying runs](852-carrying-runs.md), which
 
 - `freight` among 60 depots.
 - Whether [putting off live changes](851-catching-up-comes-first.md) helps a starved node. It is now [off by default](961-where-a-stayers-core-went.md).
-- The first version, `967ae79`.
+- The first version, `967ae79`. [Journal 1021](1021-three-builds-on-one-machine.md) has it.
 - Later builds, which turn that off, and use no tail in an epoch of over 64 writers.

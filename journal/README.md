@@ -402,6 +402,7 @@ Some numbers were never used.
 | 1000 | [A swarm that lags everywhere](1000-a-swarm-that-lags-everywhere.md) |
 | 1010 | [What a profile does not see, and what is left of a stayer's core](1010-what-a-profile-does-not-see.md) |
 | 1020 | [Runs that went row by row](1020-runs-that-went-row-by-row.md) |
+| 1021 | [Three builds on one machine](1021-three-builds-on-one-machine.md) |
 | 1030 | [Fitting 3,000 sites in half an hour](1030-fitting-3000-sites-in-half-an-hour.md) |
 | 1031 | [A node with 30 million documents, a year old](1031-a-node-with-30-million-documents.md) |
 | 1032 | [Leaves in a large return](1032-leaves-in-a-large-return.md) |
