@@ -120,6 +120,18 @@ func TestEveryKindOfNodeRecordsEveryWayOfWriting(t *testing.T) {
 	f.expect(depot, "200", `"files":[]`, "GET /v1/files")
 }
 
+func TestALeafVouchesForAHistoryOutsideItsUrgentPrefixes(t *testing.T) {
+	ctx, binary := prepare(t)
+	f := startFleet(ctx, t, swarm.Config{Binary: binary, Nodes: 3})
+	ship, err := f.AddLeaf(ctx, "--pace", "1s", "--urgent", "order/")
+	f.must(err)
+	f.declareHistory("m/")
+	f.expect(ship, "200", "", "PUT /v1/docs/m/1 {}")
+	if all := f.awaitRecords(f.Depots()[0], "m/1", "leaf-1 put null {}"); all.CompleteFrom[ship.Name].After(all.Records[0].Time) {
+		t.Errorf("the ship is complete only from %v, after its write at %v", all.CompleteFrom[ship.Name], all.Records[0].Time)
+	}
+}
+
 func TestAShipsRecordsOutlastAnOutageAndLeadToTheirOutcomes(t *testing.T) {
 	f := newFleet(t, 3)
 	ctx, shore := f.ctx, f.Depots()[0]

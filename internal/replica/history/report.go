@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-freight/tideline/api"
 	"github.com/tidewater-freight/tideline/internal/base/clock"
+	"github.com/tidewater-freight/tideline/internal/base/rule"
 	"github.com/tidewater-freight/tideline/internal/crdt"
 	"github.com/tidewater-freight/tideline/internal/replica/roster"
 	"github.com/tidewater-freight/tideline/internal/replica/rules"
@@ -79,9 +80,9 @@ func sitesIn(ctx context.Context, v *view.View) ([]string, error) {
 // state makes the report, once all that came before each store's watershed has been sealed. It speaks for both of a leaf's stores.
 func (c *cycle) state(ctx context.Context, sheds []store.Watershed) (err error) {
 	all, r := store.Watershed{}, report{until: sheds[0].Time - 1, from: map[string]int64{}}
-	for _, id := range sheds[0].Histories {
-		if slices.Contains(sheds[len(sheds)-1].Histories, id) {
-			r.from[id] = 0
+	for _, h := range c.Store.KnownRules().Histories {
+		if c.isRecordedByAll(h, sheds) {
+			r.from[h.ID] = 0
 		}
 	}
 	seen, hasGap := c.changesOfSite()
@@ -94,10 +95,13 @@ func (c *cycle) state(ctx context.Context, sheds []store.Watershed) (err error) 
 		if hasGap {
 			doubt = max(doubt, shed.Time+1)
 		}
-		for id := range r.from {
-			r.from[id] = max(r.from[id], doubt)
+		notBefore := map[string]int64{}
+		for id, from := range r.from {
+			if r.from[id] = max(from, doubt); slices.Contains(shed.Histories, id) {
+				notBefore[id] = r.from[id]
+			}
 		}
-		r.from = st.Records().Vouch(shed.Time+1, r.from, seen)
+		maps.Copy(r.from, st.Records().Vouch(shed.Time+1, notBefore, seen))
 		if err := st.SaveRecords(); err != nil {
 			return err
 		}
@@ -115,6 +119,16 @@ func (c *cycle) state(ctx context.Context, sheds []store.Watershed) (err error) 
 		c.sites, err = c.publish(ctx, c.Files.Node, c.report)
 	}
 	return err
+}
+
+// isRecordedByAll passes over a lane that has none of a history's keys, and so is not told of it.
+func (c *cycle) isRecordedByAll(h rule.History, sheds []store.Watershed) bool {
+	for i, st := range c.stores {
+		if !slices.Contains(sheds[i].Histories, h.ID) && (st == c.Store || api.CodeOf(st.CheckRead(h.Prefix, true)) != api.CodeOutsideShare) {
+			return false
+		}
+	}
+	return true
 }
 
 // changesOfSite returns those that bear this site's name, and whether any is new and was not made under its spools.
