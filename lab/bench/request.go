@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
@@ -113,6 +114,8 @@ func (d *depot) refused(due time.Time, err error) {
 	case phase == Played && shed:
 		// Played hours come as fast as the node takes them, so it may ask for less.
 		d.note(func(r *Record) { r.Shed++ })
+	case errors.Is(err, syscall.EMFILE):
+		d.broke(KeepsServing, "the benchmark itself has run out of open files, with so many requests unanswered (see ulimit -Hn): %v", err)
 	default:
 		d.broke(KeepsServing, "%v", err)
 	}

@@ -121,9 +121,17 @@ func (g *Gauge) Read() Reading {
 	r[LoadCores] = percent(now.load.busy-was.load.busy, now.load.all-was.load.all)
 	r[Steal] = max(percent(now.nodes.stolen-was.nodes.stolen, now.nodes.all-was.nodes.all), percent(now.load.stolen-was.load.stolen, now.load.all-was.load.all))
 	r[DiskWrites] = float32((now.writtenKB - was.writtenKB) / max(1, now.at.Sub(was.at).Milliseconds()))
-	r[Memory] = 100 - percent(after(memory, "MemAvailable:", 0), after(memory, "MemTotal:", 0))
+	r[Memory] = memoryHeld(memory)
 	r[Dropped] = float32(now.dropped - was.dropped)
 	return r
+}
+
+// memoryHeld returns the percentage that cannot be freed, or 0 if meminfo could not be read.
+func memoryHeld(meminfo string) float32 {
+	if meminfo == "" {
+		return 0
+	}
+	return 100 - percent(after(meminfo, "MemAvailable:", 0), after(meminfo, "MemTotal:", 0))
 }
 
 func percent(part, whole int64) float32 { return float32(100 * part / max(1, whole)) }

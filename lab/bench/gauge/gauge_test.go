@@ -27,3 +27,11 @@ func TestAReadingHasTheWorstDelayAndASyncThatHangs(t *testing.T) {
 		t.Errorf("the next reading is %v", r)
 	}
 }
+
+func TestMemoryThatCannotBeReadIsNotCalledFull(t *testing.T) {
+	for meminfo, want := range map[string]float32{"": 0, "MemTotal: 1000 kB\nMemAvailable: 45 kB\n": 96} {
+		if got := memoryHeld(meminfo); got != want {
+			t.Errorf("%q reads as %v%%, want %v", meminfo, got, want)
+		}
+	}
+}
