@@ -33,7 +33,8 @@ func TestTheFloorBehindHubsGoesByTheirUplinks(t *testing.T) {
 		records[depot] = new(Record)
 	}
 	records[s.firstAway()].Missed.Stamped = 30e6
-	if _, seconds, _ := s.floor(records); seconds != 10 {
-		t.Errorf("200 times 30 MB take %v s at 600 MB a second", seconds)
+	records[0].Missed.Stamped = 6e6 // with none, the stayers would count as not measured
+	if _, seconds, _ := s.floor(records); seconds != 13.7 {
+		t.Errorf("200 times 30 MB, and 370 times 6 MB, take %v s at 600 MB a second", seconds)
 	}
 }
