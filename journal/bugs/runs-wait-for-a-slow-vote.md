@@ -6,12 +6,12 @@
 
 **Exposed:** It takes 200,000 undecided claims or a restart from saved verdicts, and a backlog that returns during a vote which waits for a slow voter. The depot is stale until the epoch comes. Nothing is lost.
 
-**Found by:** history 71 in a star. The reproduction fails at `9b7a0f44` too, before the changes that led that history here. The kind and rank are model-labelled.
+**Found by:** history 71 in a star, and 4314 of CI's 9,600. The reproduction fails at `9b7a0f44` too, before the changes that led them here. The kind and rank are model-labelled.
 
 ## How it showed
 
 Three depots had geostationary links, and the only hub had lost its disk, so the vote needed all three. One could not fold the cut, and had to fetch the candidate.
-Another held two runs back for the 24 s that this took. It dropped them at the swap, and needed 6 s to get them again. The swarm converged after 65 s.
+Another held two runs back for the 24 s that this took. It dropped them at the swap, and needed 6 s to get them again. The swarm converged after 65 s. In the other history runs waited for 37 s, and it took 61.
 
 ## The cause
 
