@@ -77,6 +77,16 @@ func TestAReportNamesANodeThatDiffersAndWhatWasNotRead(t *testing.T) {
 	}
 }
 
+func TestARunWithALateSiteHasFailed(t *testing.T) {
+	r := Result{Scenario: Scenario{Hubs: 1, Docs: 1}, Records: []Record{{Audited: 2}}}
+	if err := r.Err(); err != nil {
+		t.Error(err)
+	}
+	if r.Records[0].Late = []string{"hub-0000: the return"}; r.Err() == nil {
+		t.Error("it has passed")
+	}
+}
+
 func TestEveryMachineMakesTheSameFirstEpoch(t *testing.T) {
 	s, now := Scenario{Seed: 3, Hubs: 3, Ships: 3, IdleSites: 2, Docs: 300, Rate: 1, Writers: 5, AgeDays: 40}, time.Now()
 	one, err := s.makeFirst(t.Context(), t.TempDir(), now, 1)

@@ -136,6 +136,16 @@ func (r *Result) Violations() (all []string) {
 	return all
 }
 
+// Err says why the run has failed, if it has.
+func (r *Result) Err() error {
+	if len(r.Violations()) > 0 {
+		return errors.New("the audit has failed")
+	} else if slices.ContainsFunc(r.Records, func(c Record) bool { return len(c.Late) > 0 }) {
+		return errors.New("some sites have not finished a step")
+	}
+	return nil
+}
+
 func (r *Result) save(dir string) error {
 	figures, err := json.Marshal(r)
 	return errors.Join(err, os.WriteFile(filepath.Join(dir, "report.txt"), []byte(r.Report()), 0o644), os.WriteFile(filepath.Join(dir, "result.json"), figures, 0o644))

@@ -67,10 +67,8 @@ func benchFleetCommand() *cobra.Command {
 		if result == nil {
 			return err
 		}
-		if fmt.Fprint(cmd.OutOrStdout(), result.Report()); len(result.Violations()) > 0 {
-			return errors.New("the audit has failed")
-		}
-		return nil
+		fmt.Fprint(cmd.OutOrStdout(), result.Report())
+		return result.Err()
 	}
 	return cmd
 }
