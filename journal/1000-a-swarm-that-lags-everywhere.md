@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Status:** in use, and measured on twelve real nodes among 600 made-up writers, on a machine that was shared and busy. That these were the causes [on 600 nodes](910-the-return-on-600-and-1000-nodes.md) is inferred from that run's profiles and times.
+**Status:** in use, and measured on twelve real nodes among 600 made-up writers, on a machine that was shared and busy. That these were the causes [on 600 nodes](910-the-return-on-600-and-1000-nodes.md) is inferred from that run's profiles and times. [The next run there](1070-the-return-on-600-nodes-after-the-collapse.md) did not collapse.
 
 **Summary:** a node that lagged was sent short runs in place of streams, for two reasons. Its neighbours' tails held only 15 s. And after two minutes behind it called itself a straggler, which is meant for thin links.
 Each such run cost a neighbour a scan, and its receiver more in reads than it had saved, so lag kept itself going. Now the tails keep what a neighbour lacks, only a thin or full link makes a straggler, and the busy keys of a run are cheap to read.

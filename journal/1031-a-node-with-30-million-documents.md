@@ -23,6 +23,7 @@ We first blamed the leak on the cache of documents. A dump of the heap, with the
 
 | | Target | Measured | |
 |---|--:|--:|---|
+| A third of 3,000 sites return, as a hub dies | 60 s | [147 s](1071-a-fleet-of-3000-sites.md) | **missed** |
 | A ship returns after 40 days, on 150 kbit/s, among 10,000 writers | 60 s | 5.6 s, and 5 kB, with its keys unchanged | met |
 | … after three hours of its own 3 writes a second | 60 s | its writes are everywhere in 13 s | met, among 12 sites, on the benchmark's [kinder backlog](1030-fitting-3000-sites-in-half-an-hour.md#what-was-too-kind) |
 | A ship relinks on 64 kbit/s | 10 s | 7.2 s | met |

@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Status:** measured at `525868cd`, one run of each. **`scatter` has no audit.** [Two](961-where-a-stayers-core-went.md) [mends](960-why-43-depots-found-too-few-dropped-values.md) followed it, and have not run at this size.
+**Status:** measured at `525868cd`, one run of each. **`scatter` has no audit.** [Two](961-where-a-stayers-core-went.md) [mends](960-why-43-depots-found-too-few-dropped-values.md) followed it. [The next run](1070-the-return-on-600-nodes-after-the-collapse.md) had those and more, and did not collapse.
 
 **Summary:** **`scatter` got worse, and then collapsed.** Half, 90% and all of 600 nodes took 118, 172 and 269 s, where they took 106, 108 and 186. The swarm then fell ever further behind, writes waited for minutes, and we stopped it.
 The homecoming's early steps were quicker, but the nodes that stayed had no processor left for its candidate.

@@ -1,6 +1,6 @@
 # Why 43 depots found too few of their dropped values
 
-**Status:** a fault in the search ahead is fixed, and has a test. That it was the cause on 600 nodes is an inference, and the fix has not run there.
+**Status:** a fault in the search ahead is fixed, and has a test. That it was the cause on 600 nodes is an inference. [In the next run there](1070-the-return-on-600-nodes-after-the-collapse.md#the-audit), one depot found too few, and 13 too many.
 
 **Summary:** in `scatter` on 600 nodes at 525868cd, 43 of 400 stayers found 12 to 21% fewer values than the fold had dropped. Custodians list all of them for such a depot, so we know of no way in which that loses one.
 The quick search of [journal 832](832-what-a-fetch-costs-a-core.md) could miss a value in a crowded field. One miss sends a depot to the exact search, which by then may be too late.

@@ -414,6 +414,7 @@ Some numbers were never used.
 | 1060 | [A shorter manual](1060-a-shorter-manual.md) |
 | 1070 | [The return on 600 nodes, after the collapse](1070-the-return-on-600-nodes-after-the-collapse.md) |
 | 1071 | [A fleet of 3,000 sites](1071-a-fleet-of-3000-sites.md) |
+| 1072 | [`freight` on 600 nodes, and with kills](1072-freight-on-600-nodes-again.md) |
 | 1080 | [History and the relay, tested from outside](1080-history-and-the-relay-from-outside.md) |
 | 1100 | [A stranger's trial](1100-a-strangers-trial.md) |
 

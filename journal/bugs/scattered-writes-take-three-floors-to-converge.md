@@ -17,7 +17,8 @@ At full size a sift also ran for 35 s, and was then thrown away for its size.
 
 ## The fix
 
-None has been tried yet. Ending a sift as soon as it is too large would save that time. To reach 60 s, backlogs must be merged by key range before they spread ([entry 115](../115-where-scatter-goes.md)).
+A homecoming now merges the backlogs by key range before they spread, as [entry 115](../115-where-scatter-goes.md) proposed. That is not enough: 600 nodes took 167 s, where the links need 32.
+[Entry 1070](../1070-the-return-on-600-nodes-after-the-collapse.md#what-stands-in-the-way) has what stands in the way.
 
 ## What it cost
 
