@@ -417,6 +417,7 @@ Some numbers were never used.
 | 1072 | [`freight` on 600 nodes, and with kills](1072-freight-on-600-nodes-again.md) |
 | 1080 | [History and the relay, tested from outside](1080-history-and-the-relay-from-outside.md) |
 | 1100 | [A stranger's trial](1100-a-strangers-trial.md) |
+| 1101 | [The check of every promise at 64d00d64](1101-the-check-of-every-promise-at-64d00d64.md) |
 
 ## Bugs that are fixed
 
