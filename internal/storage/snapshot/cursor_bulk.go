@@ -15,7 +15,7 @@ func (s *Snapshot) BulkCursor(ctx context.Context) *Cursor {
 	return c
 }
 
-// Finder returns a move to the first document, from the cursor's own on, that may have an entry by one of some writers. It decodes none.
+// Finder returns a move to the first document, from the cursor's own on, that may have an entry by one of some writers, or that names one. It decodes none.
 func (c *Cursor) Finder(writers []clock.WriterID) func() bool {
 	mentions, sought := crdt.NewMentions(writers), []bool{false} // by position
 	for _, w := range c.scan.manifest.Writers {
@@ -26,7 +26,11 @@ func (c *Cursor) Finder(writers []clock.WriterID) func() bool {
 			if mentions.In(c.scan.rec.body) {
 				return true
 			}
-			for one, rest := splitCell(c.scan.currentCells()); one != ""; one, rest = splitCell(rest) {
+			cells := c.scan.currentCells()
+			if mentions.In(cells) { // a causal context spells out its writers, even there
+				return true
+			}
+			for one, rest := splitCell(cells); one != ""; one, rest = splitCell(rest) {
 				if one.hasWriter(sought) {
 					return true
 				}

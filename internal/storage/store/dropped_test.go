@@ -269,3 +269,68 @@ func TestASearchAheadFindsAValueThatOnlyOverwrittenEntriesName(t *testing.T) {
 		t.Errorf("it lists %v, and logs %s", listed, &log)
 	}
 }
+
+// A cut may have a write and lack the value that it replaced. Only a tombstone in that epoch then names the value.
+// If the document had a conflict already, the fold leaves its record as it is, and puts that tombstone in a cell.
+func TestASearchPassesOverAValueThatAWriteInTheParentHasReplaced(t *testing.T) {
+	for _, looksAhead := range []bool{true, false} {
+		depots := depotsApart(t, 2, 3)
+		var now atomic.Int64
+		var log strings.Builder
+		var listed []string
+		stayer, folder, other := depots[0], depots[1], depots[2]
+		stayer.cfg.Log = slog.New(slog.NewTextHandler(&log, nil))
+		stayer.cfg.Superseded = func(values []store.Superseded) error {
+			for _, v := range values {
+				listed = append(listed, v.Key)
+			}
+			return nil
+		}
+		for _, d := range depots {
+			d.cfg.Wall = func() time.Time { return time.UnixMilli(now.Add(1)) }
+			d.crash()
+		}
+		set := func(d *depot, key, field string) {
+			_, err := d.Write([]api.Edit{{Op: api.Patch, Key: key, Doc: fmt.Appendf(nil, `{%q:%d}`, field, now.Add(1))}}, "")
+			noError(t, err)
+		}
+		compact := func() {
+			other.sendRuns(folder)
+			noError(t, errors.Join(folder.compact(), stayer.adoptFrom(folder)))
+			stayer.word(folder, 0)
+		}
+		set(folder, "raced", "s")
+		set(folder, "replaced", "s")
+		folder.sendRuns(other)
+		set(folder, "replaced", "disputed")
+		set(other, "replaced", "disputed")
+		set(stayer, "early", "s") // so that its backlog begins in the parent
+		stayer.sendRuns(folder, other)
+		compact()
+		set(stayer, "replaced", "s")
+		stayer.sendRuns(other)
+		set(other, "replaced", "s")
+		compact()
+
+		set(stayer, "raced", "s")
+		set(folder, "raced", "s")
+		stayer.sendRuns(folder)
+		parent, m := folder.Epoch()
+		var kept keptLapses
+		id, err := folder.FoldKeeping(t.Context(), parent, epoch.Plan{Cut: folder.Clock(), Voters: m.Voters, Dropping: []clock.Dot{{Writer: stayer.Writer()}}}, &kept)
+		if noError(t, err); len(kept) != 1 {
+			t.Fatalf("the fold handed out %q", kept)
+		}
+		snap, err := folder.Shelf().Open(id)
+		noError(t, errors.Join(err, folder.Adopt(snap)))
+		folder.Swap(snap)
+		noError(t, stayer.adoptFrom(folder, func(id epoch.ID, b *snapshot.Builder) {
+			if looksAhead {
+				stayer.LookAhead(t.Context(), id, b)
+			}
+		}))
+		if !slices.Equal(listed, []string{"raced"}) || !strings.Contains(log.String(), fmt.Sprint("same=true ahead=", looksAhead)) {
+			t.Errorf("it lists %q, and logs %s", listed, &log)
+		}
+	}
+}
