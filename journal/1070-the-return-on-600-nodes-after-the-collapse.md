@@ -79,7 +79,7 @@ Last time 75 failed ahead, and 43 of those found too few at the swap, so [the me
 By the code, a depot finds one too many if it lacks the write that replaced its value, which `store/dropped_surplus.go` allows for. That would fail both searches. We have not confirmed it, nor found why the fourteenth failed ahead.
 
 Also by the code, any difference has the depot's list refused until the leading custodian of every shard has stood in for it, and this fold had 123 shards. That is the safe answer, but it was still being given about 420 s after the swap, and 100 s after the load had stopped.
-The audit asks once, and does not keep the refusal's text. **So we do not know when those lists would have answered, or whether they would have been whole.** A try on ten real nodes did not stage it, so it has no test.
+The audit asks once, and does not keep the refusal's text. **So we do not know when those lists would have answered, or whether they would have been whole.** A try on ten real nodes did not stage it. [Journal 1110](1110-why-14-lists-were-refused.md) has since found a cause.
 
 ## The homecoming
 

@@ -418,6 +418,7 @@ Some numbers were never used.
 | 1080 | [History and the relay, tested from outside](1080-history-and-the-relay-from-outside.md) |
 | 1100 | [A stranger's trial](1100-a-strangers-trial.md) |
 | 1101 | [The check of every promise at 64d00d64](1101-the-check-of-every-promise-at-64d00d64.md) |
+| 1110 | [Why 14 lists were refused on 600 nodes](1110-why-14-lists-were-refused.md) |
 
 ## Bugs that are fixed
 
@@ -1424,6 +1425,7 @@ Each has an entry that says how it showed, its cause, the fix, what that cost, a
 | 3 | broken promise | [On slow links, rival ballots and two epochs in a row can keep a depot stale past the minute](bugs/rival-ballots-after-a-heal-outlast-the-minute.md) |
 | 3 | broken promise | [A depot with many undecided claims took no runs for over a minute, while the epoch that it had folded lacked a quorum](bugs/runs-wait-for-an-epoch-that-has-no-quorum.md) |
 | 3 | broken promise | [A depot that keeps retrying an unreadable table can take over a minute to hand over its writes](bugs/salvage-retries-hold-up-a-damaged-depots-writes.md) |
+| 3 | broken promise | [A depot's search for its dropped values takes one that was overwritten for beaten, and its list is then refused](bugs/search-for-dropped-values-takes-a-replaced-one-for-beaten.md) |
 | 3 | broken promise | [A site's second depot fetches by satellite what the first has](bugs/second-depot-of-a-site-fetches-by-satellite-what-is-next-door.md) |
 | 3 | broken promise | [The runbook for a lost majority left a survivor unable to start, if its third step was run twice](bugs/second-follow-line-stops-a-survivor.md) |
 | 3 | broken promise | [A write that was due is listed as expired if its depot writes again in sight of a shorter deadline](bugs/second-write-gets-a-due-write-listed.md) |

@@ -55,6 +55,7 @@ var causes = []cause{
 			"healthy-depot-is-stale-beside-a-thin-uplink",
 			"long-queues-on-every-link-make-a-large-swarm-stale",
 			"runs-wait-for-a-slow-vote",
+			"list-of-a-depot-whose-tally-differs-is-refused-for-minutes",
 		},
 	},
 	{
