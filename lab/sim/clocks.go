@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -84,7 +85,10 @@ func (d *depot) checkDeadlines(w *write) {
 			}
 			next := setDeadline{e, d.Name, c.key, e.Deadline() - ahead}
 			if was := next.originalAmong(*set); w.request == nil && was != nil {
-				if short := time.Duration(was.trueEnd-next.trueEnd) * time.Millisecond; e.Deadline() < was.Deadline() && short > deadlineSlack {
+				if next.shortOf(was) > deadlineSlack {
+					was = cmp.Or(next.originalInForce(*set, d.deadlineOf(c.key)), was)
+				}
+				if short := next.shortOf(was); short > deadlineSlack {
 					d.s.failf("%s brought the deadline of %s forward by %d ms, which is %v too far", d.Name, c.key, was.Deadline()-e.Deadline(), short)
 				}
 				next.trueEnd = was.trueEnd
@@ -103,4 +107,23 @@ func (c *setDeadline) originalAmong(earlier []setDeadline) *setDeadline {
 		}
 	}
 	return nil
+}
+
+// originalInForce is for a copy whose timestamp fits several deadlines, as when a claim that has since lost came just after the original.
+// Only the one that the document goes by is ever brought forward.
+func (c *setDeadline) originalInForce(earlier []setDeadline, goesBy int64) *setDeadline {
+	return c.originalAmong(slices.DeleteFunc(slices.Clone(earlier), func(was setDeadline) bool { return was.Deadline() != goesBy }))
+}
+
+// deadlineOf is what the reference says that a document goes by, before the change that the depot is staging.
+func (d *depot) deadlineOf(key string) int64 {
+	return d.s.model.outlook(d.s.model.epochs[d.disk.epoch-1], d.replica.Store().Clock()).stored(key).Expires()
+}
+
+// shortOf is how much of a time to live has gone, if the deadline has been brought forward.
+func (c *setDeadline) shortOf(was *setDeadline) time.Duration {
+	if c.Deadline() >= was.Deadline() {
+		return 0
+	}
+	return time.Duration(was.trueEnd-c.trueEnd) * time.Millisecond
 }

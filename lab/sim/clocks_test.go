@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-freight/tideline/api"
+	"github.com/tidewater-freight/tideline/lab/simnet"
 )
 
 // These are the usual histories, with leases in all of them, and with clocks that go wrong often, above all at a reboot.
@@ -59,4 +61,26 @@ func TestAClockThatStoodStillThroughAPowerCutShortensNoLease(t *testing.T) {
 			return err == nil && doc.Expires.Sub(due).Abs() < 30*time.Second
 		})
 	})
+}
+
+// The lease is said to have been asked for a minute more than it was, so that its depot's right correction cuts it short.
+func TestADeadlineThatIsBroughtTooFarForwardIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, owed := range []time.Duration{0, time.Minute} {
+		err := play(1, nil, func(s *swarm) {
+			s.path, s.compactEvery = simnet.LAN, 0
+			_, _, c := s.three()
+			c.stop(true, forGood)
+			mend := s.partitionFor(forGood, c)
+			c.skew, s.wrongClockIn = 5*time.Minute, math.MaxUint64
+			c.start()
+			c.mustSend(&request{edits: []api.Edit{{Op: api.Put, Key: lease + "00", Doc: []byte(`{"a":"held"}`), TTL: "2m"}}})
+			s.clients.deadlines[0].trueEnd += owed.Milliseconds()
+			mend()
+			s.world.Run(time.Minute)
+		}).Err
+		if isRefused := strings.Contains(fmt.Sprint(err), "too far"); isRefused != (owed > 0) || !isRefused && err != nil {
+			t.Errorf("with %v more owed: %v", owed, err)
+		}
+	}
 }
