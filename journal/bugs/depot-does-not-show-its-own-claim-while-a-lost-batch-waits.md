@@ -15,7 +15,7 @@ The depot found the key absent, and granted `If-None-Match: *`. A read there sti
 ## The cause
 
 It is not traced. The write is stored. By reading, the claim follows the batches that it saw lose, and so waits for the delete that one of them built on.
-It should then show or be listed once that arrives, but we have not shown that.
+History 8555 later met it with a batch, none of which showed. Given all of that history's changes, the reference lists both of the batch's values, so they are not lost.
 
 ## What is left to try
 
