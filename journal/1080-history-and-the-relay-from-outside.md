@@ -2,7 +2,7 @@
 
 2027-01-10
 
-**Status:** done once, from `a926d9cc` to `3a50b8a3`. Two of the runs under random faults came after the fix.
+**Status:** done once, from `a926d9cc` to `3a50b8a3`. Two of the runs under random faults came after the fix, and two more [after the last change](#after-the-last-change).
 
 **Summary:** a tester who wrote none of it played some 20 scripts on 3 to 10 real nodes. No record was lost while a sound disk had it, none was altered, and no answer claimed to be complete and was not.
 One fault was found and fixed: a leaf with urgent prefixes never vouched for any other history. The changes to the relay, the overlay and the search for dropped values gave no wrong read, and no node's memory ran away.
@@ -43,6 +43,11 @@ At the end all had to be there, but for those whose maker's disk had been wiped 
 | A swamped node | Four of six depots took 250 ms over each batch and had a tail of 128 kB, by a patched build, and stopped their streams 21 times under faults. All 184 claims, 279 files and 1,053 records were right, and they were level 91 s after the load |
 | Memory | 170 MB of edits passed a neighbour at 1 Mbit/s, and one that ran a tenth of the time. At `--memory 192MiB` the writers stayed at 180 to 280 MiB, and peaked at 409. At `9b7a0f44`, with no history, it was 160 to 180, and 276 |
 | Starting again for timer slack | `SIGTERM`, `SIGHUP`, `nohup`, a link, a deleted program and the watchdog's socket. If the file is replaced before the second start, the new program runs |
+
+## After the last change
+
+The script of random faults ran twice more at `1dee0cdf`, with new seeds. Its 41 faults, 9,245 writes and 2,343 answers showed no breach.
+One run wiped or restored five disks, some without waiting for their copies. It ended with `files_lost` for three segments, and lacked no record that `?copies=2` or `status --wait` had covered.
 
 ## What surprised, and stands
 
