@@ -137,6 +137,7 @@ var causes = []cause{
 			"unheard-batch-of-an-older-release-is-torn-by-a-zone",
 			"rule-does-not-wait-for-a-site-that-went-back-a-release",
 			"write-after-a-retry-is-refused-during-the-upgrade-from-format-8",
+			"deleted-increment-comes-back-with-its-original-in-format-8",
 		},
 	},
 }
