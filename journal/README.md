@@ -416,6 +416,7 @@ Some numbers were never used.
 | 1071 | [A fleet of 3,000 sites](1071-a-fleet-of-3000-sites.md) |
 | 1072 | [`freight` on 600 nodes, and with kills](1072-freight-on-600-nodes-again.md) |
 | 1080 | [History and the relay, tested from outside](1080-history-and-the-relay-from-outside.md) |
+| 1090 | [The last redraw, and a fresh sample](1090-the-last-redraw-and-a-fresh-sample.md) |
 | 1100 | [A stranger's trial](1100-a-strangers-trial.md) |
 | 1101 | [The check of every promise at 64d00d64](1101-the-check-of-every-promise-at-64d00d64.md) |
 | 1110 | [Why 14 lists were refused on 600 nodes](1110-why-14-lists-were-refused.md) |
